@@ -10,7 +10,7 @@ fn every_kind_of_fault_leaves_the_history_valid() {
         "faults --schedule ../faults/schedules/every-kind.toml --seconds 65 --epoch-ms 2500 --shards 2 --zones 1 --rate 20",
     );
     let fault_counts = report["fault_counts"].as_object().unwrap();
-    assert_eq!(fault_counts.len(), 18, "{fault_counts:?}");
+    assert_eq!(fault_counts.len(), 19, "{fault_counts:?}");
     let flows = &report["wallet_flows"];
     for (name, key, count_per_round) in [
         ("payroll", "payment_count", 20),

@@ -32,6 +32,8 @@ const SKEW_EPOCH_COUNTS: [f64; 4] = [0.3, 5.0, 300.0, MAX_SKEW_EPOCH_COUNT];
 const ROUND_TRIP_EPOCH_COUNTS: [f64; 3] = [0.1, 0.34, 0.5];
 const SYNC_DELAY_EPOCH_COUNTS: [f64; 3] = [0.02, 0.1, 0.2];
 const LINK_BYTES_PER_EPOCH: [u64; 3] = [100_000, 300_000, 800_000];
+/// The pause and the run time of a slow seat.
+const THROTTLE_EPOCH_COUNTS: [(f64, f64); 2] = [(0.1, 0.1), (0.18, 0.03)];
 /// The expected time for wiping a committee in turn.
 const WIPE_IN_TURN_EPOCH_COUNT: f64 = 30.0;
 /// Dealt without replacement, like [`DECK`].
@@ -122,6 +124,13 @@ pub(crate) fn generate_schedule(seed: u64, epoch_count: f64, topology: &Topology
         faults.extend(generator.draw_fault(epoch));
         epoch = round_to_tenths(epoch + generator.draw_epoch_count(2.0 * MEAN_GAP_EPOCH_COUNT));
     }
+    let slow_seats = Vec::from_iter(
+        faults
+            .iter()
+            .filter_map(|fault| generator.draw_slow_seat(fault)),
+    );
+    faults.extend(slow_seats);
+    faults.sort_by(|first, second| first.start_epoch.total_cmp(&second.start_epoch));
     faults.retain(|fault| topology.has_shim || !fault.kind.needs_shim());
     Schedule {
         format_version: SCHEDULE_VERSION,
@@ -147,6 +156,33 @@ impl Generator<'_> {
         let fault = self.play_card(card, epoch)?;
         self.deck.pop();
         Some(fault)
+    }
+
+    /// Throttles a fourth node for as long as `fault` stops or cuts off 3 of a committee.
+    fn draw_slow_seat(&mut self, fault: &Fault) -> Option<Fault> {
+        let stops_nodes = fault.kind.kills_at_start()
+            || fault.kind.is_partition()
+            || fault.kind == FaultKind::Pause;
+        let [Selector::Process(name), _, _] = &fault.targets[..] else {
+            return None;
+        };
+        let (chain, _) = name.rsplit_once('-').filter(|_| stops_nodes)?;
+        let mut others = Vec::from_iter(
+            (0..COMMITTEE_SIZE).map(|index| Selector::Process(format!("{chain}-{index}"))),
+        );
+        others.retain(|node| !fault.targets.contains(node));
+        let targets = Vec::from_iter(others.choose(&mut self.rng).cloned());
+        let (pause_count, run_count) = self.draw_value(&THROTTLE_EPOCH_COUNTS);
+        Some(Fault {
+            pause_epoch_count: Some(pause_count),
+            run_epoch_count: Some(run_count),
+            ..Fault::new(
+                FaultKind::Throttle,
+                fault.start_epoch,
+                fault.epoch_count?,
+                targets,
+            )
+        })
     }
 
     fn play_card(&mut self, card: Card, epoch: f64) -> Option<Fault> {
@@ -283,8 +319,8 @@ mod tests {
         let schedule = generate(1, true);
         assert_eq!(schedule, generate(1, true));
         assert_ne!(schedule, generate(2, true));
-        assert_eq!(count_kinds(&schedule), 18);
-        assert_eq!(count_kinds(&generate(1, false)), 13);
+        assert_eq!(count_kinds(&schedule), 19);
+        assert_eq!(count_kinds(&generate(1, false)), 14);
         assert!(schedule.end_epoch() <= 60.1 - FINAL_EPOCH_COUNT);
         let text = toml::to_string(&schedule).unwrap();
         assert_eq!(toml::from_str::<Schedule>(&text).unwrap(), schedule);

@@ -12,7 +12,7 @@ use shardnote_command::{
     get_unix_time_ms,
     output::{describe_error, print_progress},
 };
-use shardnote_devnet::{Devnet, Process, ProcessStatus};
+use shardnote_devnet::{Devnet, Process, ProcessStatus, Signal};
 use tokio::{task::block_in_place, time::sleep};
 
 use super::{
@@ -186,6 +186,7 @@ impl Injector<'_> {
                 Ok((!is_injected).then(|| "the fault has had no effect".into()))
             };
             obstacle = self.wait_until(poll_injection).await?;
+            self.throttle_until(fault, &targets, end_ms).await?;
             sleep_until(end_ms).await;
             event.details = block_in_place(|| active.end(rng))
                 .with_context(|| format!("cannot undo kind={kind} on {:?}", event.targets))?;
@@ -198,6 +199,24 @@ impl Injector<'_> {
         self.record_recovery(fault, (&targets, &peers), &mut event)
             .await?;
         Ok(event)
+    }
+
+    /// Pauses and resumes `targets` in turn, if `fault` has the durations for that.
+    async fn throttle_until(&self, fault: &Fault, targets: &[&Process], end_ms: u64) -> Result<()> {
+        let (Some(pause_count), Some(run_count)) = (fault.pause_epoch_count, fault.run_epoch_count)
+        else {
+            return Ok(());
+        };
+        let devnet = &self.testbed.devnet;
+        while get_unix_time_ms() < end_ms {
+            for (signal, epoch_count) in
+                [(Signal::SIGSTOP, pause_count), (Signal::SIGCONT, run_count)]
+            {
+                (targets.iter()).try_for_each(|target| devnet.signal_process(target, signal))?;
+                sleep(devnet.epoch().mul_f64(epoch_count)).await;
+            }
+        }
+        Ok(())
     }
 
     /// Waits until the targets of an ended fault have recovered, and records their downtimes.
@@ -217,8 +236,9 @@ impl Injector<'_> {
             REBUILD_DELAY_EPOCH_COUNT * u64::from(fault.kind == FaultKind::FlipBits);
         let excused_until_ms =
             undo_ms + (EXCUSED_RECOVERY_EPOCH_COUNT + rebuild_epoch_count) * epoch_ms;
-        // Nodes must work as usual without name servers, and during a clock step that they ignore.
+        // Nodes must work as usual on a slow host, without name servers, and during a clock step that they ignore.
         let targets = match fault.kind {
+            FaultKind::Throttle => &[],
             FaultKind::SilenceDns => &targets[..targets.len().min(1)],
             FaultKind::SkewClock if event.duration_ms < ignored_step_ms => &[],
             _ => targets,

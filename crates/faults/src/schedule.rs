@@ -13,6 +13,8 @@ use crate::shim::Field;
 pub(crate) const SCHEDULE_VERSION: u32 = 1;
 const MAX_FAULT_COUNT: usize = 100_000;
 const MAX_EPOCH_COUNT: f64 = 86_400.0;
+/// A throttled process counts as healthy, which a longer pause would not be.
+const MAX_THROTTLE_EPOCH_COUNT: f64 = 1.0;
 /// A year of epochs of 1 s.
 pub(crate) const MAX_SKEW_EPOCH_COUNT: f64 = 365.0 * 86_400.0;
 
@@ -44,6 +46,10 @@ pub struct Fault {
     pub delay_epoch_count: Option<f64>,
     /// What a capped connection carries in each direction.
     pub bytes_per_epoch: Option<NonZeroU64>,
+    /// How long each pause of a throttled process lasts.
+    pub pause_epoch_count: Option<f64>,
+    /// How long a throttled process runs between two pauses.
+    pub run_epoch_count: Option<f64>,
     /// Starts the fault again at a fixed interval.
     pub repeat: Option<Repeat>,
 }
@@ -65,6 +71,8 @@ pub enum FaultKind {
     Kill,
     /// SIGSTOP, and SIGCONT at the end.
     Pause,
+    /// A slow host: SIGSTOP for `pause_epoch_count` and SIGCONT for `run_epoch_count`, in turn.
+    Throttle,
     /// Nothing passes between the targets and the peers.
     Partition,
     /// The targets receive nothing from the peers.
@@ -200,6 +208,8 @@ impl Fault {
             skew_epoch_count: None,
             delay_epoch_count: None,
             bytes_per_epoch: None,
+            pause_epoch_count: None,
+            run_epoch_count: None,
             repeat: None,
         }
     }
@@ -210,6 +220,16 @@ impl Fault {
             ("start_epoch", Some(self.start_epoch), MAX_EPOCH_COUNT),
             ("epoch_count", self.epoch_count, MAX_EPOCH_COUNT),
             ("delay_epoch_count", self.delay_epoch_count, MAX_EPOCH_COUNT),
+            (
+                "pause_epoch_count",
+                self.pause_epoch_count,
+                MAX_THROTTLE_EPOCH_COUNT,
+            ),
+            (
+                "run_epoch_count",
+                self.run_epoch_count,
+                MAX_THROTTLE_EPOCH_COUNT,
+            ),
             ("abs(skew_epoch_count)", skew_size, MAX_SKEW_EPOCH_COUNT),
         ] {
             let value = value.unwrap_or(0.0);
@@ -238,6 +258,16 @@ impl Fault {
                 "bytes_per_epoch",
                 self.bytes_per_epoch.is_some(),
                 &[FaultKind::CapLinks],
+            ),
+            (
+                "pause_epoch_count",
+                self.pause_epoch_count.is_some(),
+                &[FaultKind::Throttle],
+            ),
+            (
+                "run_epoch_count",
+                self.run_epoch_count.is_some(),
+                &[FaultKind::Throttle],
             ),
         ] {
             let verb = if is_set { "takes no" } else { "needs" };
@@ -403,6 +433,10 @@ mod tests {
             (
                 r#"kind = "slow_disk", start_epoch = 1, targets = ["root"]"#,
                 "needs delay_epoch_count",
+            ),
+            (
+                r#"kind = "throttle", start_epoch = 1, targets = ["root-3"], pause_epoch_count = 0.1"#,
+                "needs run_epoch_count",
             ),
             (
                 r#"kind = "wipe_in_turn", start_epoch = 1, targets = ["root"]"#,

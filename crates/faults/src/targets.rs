@@ -66,7 +66,7 @@ impl<'a> TargetPool<'a> {
         let kind = self.lock_held_names().get(&process.name).copied();
         !matches!(
             kind,
-            None | Some(FaultKind::SkewClock | FaultKind::SlowDisk)
+            None | Some(FaultKind::SkewClock | FaultKind::SlowDisk | FaultKind::Throttle)
         )
     }
 
