@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use rand::{Rng, RngExt, seq::IndexedRandom};
-use shardnote_node::PeerId;
+use shardnote_node::{PeerId, testing::Pauses};
 use shardnote_protocol::{chain::ChainId, genesis::Genesis};
 
 use super::network::{LinkFault, collect_peers};
@@ -107,6 +107,8 @@ pub struct Fault {
     /// A rolling wipe or a key change ends by itself instead.
     pub end_ms: u64,
     pub kind: FaultKind,
+    /// Another node that is paused periodically meanwhile. It counts as healthy.
+    pub slow_seat: Option<(PeerId, Pauses)>,
 }
 
 pub fn choose_value<T: Copy>(values: &[T], rng: &mut impl Rng) -> T {

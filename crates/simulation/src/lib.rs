@@ -55,6 +55,9 @@ pub struct SimulationOptions {
     /// that propose late, empty or partly withheld blocks.
     #[arg(long, conflicts_with = "stalling_leaders")]
     pub censoring_leaders: bool,
+    /// Replace the random faults with 3 stopped nodes and a slow one in every committee.
+    #[arg(long, conflicts_with_all = ["stalling_leaders", "censoring_leaders"])]
+    pub slow_seats: bool,
 }
 
 /// The circuit keys and their trapdoor, which all runs share.

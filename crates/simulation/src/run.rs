@@ -44,6 +44,9 @@ use super::{
 const TICK: Duration = Duration::from_millis(10);
 /// Every second group of this many seeds also draws rollbacks, which make the other faults rarer.
 const SEED_GROUP_SIZE: u64 = 12;
+/// These faults have random streams of their own, so they do not change the other faults of a seed.
+const SLOW_SEAT_STREAM: u64 = 1;
+const RECOVERY_STREAM: u64 = 2;
 const SHARD_COUNT: u8 = 2;
 const TRANSFERS_PER_SECOND: f64 = 3.0;
 const PROBES_PER_SECOND: f64 = 0.3;
@@ -85,9 +88,13 @@ pub fn run_seed(setup: &Setup, seed: u64, options: &SimulationOptions) -> SeedRe
     } else if options.censoring_leaders {
         let get_first_index = || rng.random_range(0..COMMITTEE_SIZE);
         Scenario::with_hostile_leaders(genesis, Strategy::Censoring, get_first_index)
+    } else if options.slow_seats {
+        Scenario::with_slow_seats(genesis, traffic_ms, &mut rng)
     } else {
         let has_rollbacks = seed / SEED_GROUP_SIZE % 2 == 1;
-        Scenario::generate(genesis, traffic_ms, has_rollbacks, &mut rng)
+        let mut scenario = Scenario::generate(genesis, traffic_ms, has_rollbacks, &mut rng);
+        scenario.add_slow_seats(&mut create_stream(seed, SLOW_SEAT_STREAM));
+        scenario
     };
     tracing::debug!(byzantine_nodes = ?scenario.byzantine_nodes, zone_count, "drew the scenario");
     create_runner(seed).start(|context| async move {
@@ -106,12 +113,22 @@ pub fn run_seed(setup: &Setup, seed: u64, options: &SimulationOptions) -> SeedRe
             nodes,
         };
         (run.advance_until("funding", |run| run.workload.is_funded())).await;
+        if scenario.allows_recoveries {
+            let rng = create_stream(seed, RECOVERY_STREAM);
+            run.nodes.plan_recoveries(rng, run.time_ms(), traffic_ms);
+        }
         run.apply_faults(&scenario, traffic_ms).await;
         let is_settled = |run: &Run| run.workload.is_drained() && run.health.is_recovered();
         run.advance_until("settlement", is_settled).await;
         run.check_stored_data().await;
         run.finish()
     })
+}
+
+fn create_stream(seed: u64, stream: u64) -> ChaCha20Rng {
+    let mut rng = ChaCha20Rng::seed_from_u64(seed);
+    rng.set_stream(stream);
+    rng
 }
 
 async fn start_nodes(
@@ -286,6 +303,7 @@ impl Run {
         let now_ms = self.time_ms();
         self.nodes.restart_failed_nodes(now_ms).await;
         self.nodes.advance_procedures().await;
+        self.nodes.advance_recovery(now_ms).await;
         self.vote_count += (self.nodes.monitor).report_votes(self.workload.checker_mut());
         for chain in self.genesis.list_chains() {
             self.observe_chain(chain, now_ms);

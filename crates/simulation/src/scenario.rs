@@ -3,7 +3,10 @@
 use std::collections::BTreeMap;
 
 use rand::{Rng, RngExt, seq::SliceRandom};
-use shardnote_node::{PeerId, testing::list_peers};
+use shardnote_node::{
+    PeerId,
+    testing::{Pauses, list_peers},
+};
 use shardnote_protocol::{
     chain::ChainId,
     genesis::{COMMITTEE_SIZE, Genesis, MAX_FAULTY_COUNT},
@@ -11,16 +14,29 @@ use shardnote_protocol::{
 
 use super::{
     adversary::{Strategy, Tampering},
-    fault::{Fault, FaultKind, choose_value},
+    fault::{DiskOutcome, Fault, FaultKind, choose_value},
 };
 
 /// The time that a mild scenario leaves for recovery between two faults of one committee.
 const MILD_FAULT_GAP_MS: u64 = 4000;
+const SLOW_SEAT_PAUSES: [Pauses; 2] = [
+    Pauses {
+        pause_ms: 100,
+        period_ms: 200,
+    },
+    Pauses {
+        pause_ms: 180,
+        period_ms: 210,
+    },
+];
 
+#[derive(Default)]
 pub struct Scenario {
     pub byzantine_nodes: BTreeMap<PeerId, Tampering>,
     /// In order of their start.
     pub faults: Vec<Fault>,
+    /// Whether a committee may also lose 4 or more logs.
+    pub allows_recoveries: bool,
 }
 
 fn choose_nodes(chain: ChainId, node_count: usize, rng: &mut impl Rng) -> Vec<PeerId> {
@@ -43,8 +59,8 @@ impl Scenario {
     ) -> Self {
         let chains: Vec<_> = genesis.list_chains().collect();
         let mut scenario = Self {
-            byzantine_nodes: BTreeMap::new(),
-            faults: Vec::new(),
+            allows_recoveries: true,
+            ..Self::default()
         };
         if rng.random_bool(0.5) {
             (chains.iter()).for_each(|chain| scenario.add_byzantine_nodes(*chain, rng));
@@ -83,6 +99,7 @@ impl Scenario {
                     end_ms: duration_ms.min(start_ms + length_ms),
                     nodes,
                     kind,
+                    slow_seat: None,
                 });
             }
             start_ms += rng.random_range(1..max_gap_ms);
@@ -108,7 +125,41 @@ impl Scenario {
         });
         Self {
             byzantine_nodes: peers.map(|peer| (peer, tampering)).collect(),
-            faults: Vec::new(),
+            ..Self::default()
+        }
+    }
+
+    /// Returns a scenario in which 3 nodes of every committee are down and a fourth is slow for `duration_ms`.
+    pub fn with_slow_seats(genesis: &Genesis, duration_ms: u64, rng: &mut impl Rng) -> Self {
+        let create_fault = |chain| {
+            let mut nodes = choose_nodes(chain, MAX_FAULTY_COUNT + 1, rng);
+            Fault {
+                chain,
+                slow_seat: (nodes.pop()).map(|peer| (peer, choose_value(&SLOW_SEAT_PAUSES, rng))),
+                nodes,
+                start_ms: 0,
+                end_ms: duration_ms,
+                kind: FaultKind::Crash(DiskOutcome::Intact),
+            }
+        };
+        Self {
+            faults: genesis.list_chains().map(create_fault).collect(),
+            ..Self::default()
+        }
+    }
+
+    /// Adds a slow seat to half of the faults that stop or cut off 3 nodes of a committee.
+    pub fn add_slow_seats(&mut self, rng: &mut impl Rng) {
+        for fault in &mut self.faults {
+            let stops_nodes = matches!(
+                fault.kind,
+                FaultKind::Crash(_) | FaultKind::Partition { .. }
+            );
+            if stops_nodes && fault.nodes.len() == MAX_FAULTY_COUNT && rng.random() {
+                let peers = list_peers(fault.chain).filter(|peer| !fault.nodes.contains(peer));
+                let peer = choose_value(&Vec::from_iter(peers), rng);
+                fault.slow_seat = Some((peer, choose_value(&SLOW_SEAT_PAUSES, rng)));
+            }
         }
     }
 

@@ -31,8 +31,8 @@ pub struct VoteMonitor {
 #[derive(Default)]
 struct FinalizeVotes {
     views: BTreeSet<u64>,
-    /// The last of `views` at the node's last rollback.
-    rollback_view: u64,
+    /// Those of `views` that a rollback has erased from the node's log.
+    forgotten_views: BTreeSet<u64>,
     is_contradicted: bool,
 }
 
@@ -52,13 +52,21 @@ impl VoteMonitor {
         self.invalid_blocks.lock().insert(digest, attack);
     }
 
-    pub fn record_rollback(&self, peer: PeerId) {
-        let mut finalize_votes = self.finalize_votes.lock();
-        let votes = finalize_votes.entry(peer).or_default();
-        votes.rollback_view = votes.views.last().copied().unwrap_or(0);
+    /// Returns the highest view in which `peer` has sent a finalize vote, or 0.
+    pub fn get_last_finalize_view(&self, peer: PeerId) -> u64 {
+        let finalize_votes = self.finalize_votes.lock();
+        let views = finalize_votes.get(&peer).map(|votes| &votes.views);
+        views.and_then(BTreeSet::last).copied().unwrap_or(0)
     }
 
-    /// Tells whether `peer` has nullified a view in which it had a finalize vote before a rollback.
+    /// Records that `peer` runs on a copy of its log from when its last finalize vote had `copied_view`.
+    pub fn record_rollback(&self, peer: PeerId, copied_view: u64) {
+        let mut finalize_votes = self.finalize_votes.lock();
+        let votes = finalize_votes.entry(peer).or_default();
+        (votes.forgotten_views).extend(votes.views.range(copied_view + 1..));
+    }
+
+    /// Tells whether `peer` has nullified a view whose finalize vote a rollback has erased.
     pub fn has_contradicted_forgotten_vote(&self, peer: PeerId) -> bool {
         (self.finalize_votes.lock().get(&peer)).is_some_and(|votes| votes.is_contradicted)
     }
@@ -69,7 +77,7 @@ impl VoteMonitor {
         let votes = finalize_votes.entry(signer).or_default();
         match vote {
             WireVote::Finalize(_) => drop(votes.views.insert(view)),
-            WireVote::Nullify(_) if view <= votes.rollback_view && votes.views.contains(&view) => {
+            WireVote::Nullify(_) if votes.forgotten_views.contains(&view) => {
                 votes.is_contradicted = true;
                 return false;
             }

@@ -14,6 +14,7 @@ const OPTIONS: SimulationOptions = SimulationOptions {
     node_logs: false,
     stalling_leaders: false,
     censoring_leaders: false,
+    slow_seats: false,
 };
 
 #[test]

@@ -25,6 +25,8 @@ const BIT_FLIP_DISTANCE: usize = 5000;
 pub(super) struct MachineImage {
     data: DataImage,
     log: MemoryLogFiles,
+    /// Of the last finalize vote that the node had sent.
+    finalize_view: u64,
     has_damaged_history: bool,
 }
 
@@ -56,6 +58,7 @@ impl Nodes {
         MachineImage {
             data: disk.copy_data(),
             log: (*disk.log).clone(),
+            finalize_view: self.monitor.get_last_finalize_view(peer),
             has_damaged_history: self.disk_records.damaged_nodes.contains(&peer),
         }
     }
@@ -77,6 +80,15 @@ impl Nodes {
         };
         list_peers(peer.chain).filter(is_lost).count() <= MAX_FAULTY_COUNT
             && self.has_other_history(peer)
+    }
+
+    pub(super) fn has_damaged_history(&self, chain: ChainId) -> bool {
+        self.disk_records.damaged_heights.contains_key(&chain)
+    }
+
+    /// Counts `peer` as lost until it votes with its whole history.
+    pub(super) fn record_lost_data(&mut self, peer: PeerId) {
+        self.disk_records.rejoining_nodes.insert(peer);
     }
 
     fn has_other_history(&self, peer: PeerId) -> bool {
@@ -128,7 +140,7 @@ impl Nodes {
 
     pub(super) fn restore_machine(&mut self, peer: PeerId, mut image: MachineImage) {
         self.count_fault("restored_machine");
-        self.monitor.record_rollback(peer);
+        self.monitor.record_rollback(peer, image.finalize_view);
         self.restore_log(peer, std::mem::take(&mut image.log));
         self.restore_data(peer, image);
     }

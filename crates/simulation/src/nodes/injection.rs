@@ -10,6 +10,10 @@ use crate::fault::{DiskOutcome, Fault, FaultKind, StoragePart};
 
 impl Nodes {
     pub async fn begin_fault(&mut self, fault_index: usize, fault: &Fault) {
+        if let Some((peer, pauses)) = fault.slow_seat {
+            self.cluster.disks[&peer].latency.set_pauses(Some(pauses));
+            self.count_fault("slow_seat");
+        }
         (self.network).set_faults(fault_index, fault.list_link_faults(&self.keys.genesis));
         let mut victims = fault.nodes.clone();
         match fault.kind {
@@ -66,6 +70,9 @@ impl Nodes {
             }
         }
         self.count_fault(fault.kind.name());
+        if self.is_recovering(fault.chain) {
+            self.count_fault("fault_during_recovery");
+        }
         match fault.kind {
             _ if victims.len() < COMMITTEE_SIZE => {}
             FaultKind::Crash(DiskOutcome::DamagedLog) => self.count_fault("committee_log_damage"),
@@ -85,6 +92,9 @@ impl Nodes {
             return;
         }
         self.network.set_faults(fault_index, Vec::new());
+        if let Some((peer, _)) = fault.slow_seat {
+            self.cluster.disks[&peer].latency.set_pauses(None);
+        }
         for (peer, _) in (self.clock_faults).extract_if(.., |_, index| *index == fault_index) {
             self.cluster.clocks[&peer].set_error_ms(0);
         }

@@ -12,6 +12,7 @@ use shardnote_protocol::{chain::ChainId, testing::TestNetwork};
 use self::{
     disks::{DiskRecords, MachineImage},
     procedures::Procedure,
+    recoveries::RecoveryProcedure,
 };
 use super::{
     adversary::Adversary,
@@ -23,6 +24,7 @@ use super::{
 mod disks;
 mod injection;
 mod procedures;
+mod recoveries;
 mod rollback;
 
 /// How long a node's process waits after a failure.
@@ -44,6 +46,7 @@ pub struct Nodes {
     victims: BTreeMap<usize, Vec<PeerId>>,
     /// By the index of the fault.
     procedures: BTreeMap<usize, Procedure>,
+    recovery: Option<RecoveryProcedure>,
     /// The index of the fault that has set each wrong clock.
     clock_faults: BTreeMap<PeerId, usize>,
     /// Of the nodes whose network file has a key change.
@@ -75,6 +78,7 @@ impl Nodes {
             fault_counts: BTreeMap::new(),
             victims: BTreeMap::new(),
             procedures: BTreeMap::new(),
+            recovery: None,
             clock_faults: BTreeMap::new(),
             memberships: BTreeMap::new(),
             restart_times_ms: BTreeMap::new(),

@@ -25,7 +25,14 @@ impl Nodes {
     pub fn count_procedure_steps(&self) -> usize {
         (self.procedures.values())
             .map(|procedure| procedure.remaining_nodes.len())
-            .sum()
+            .sum::<usize>()
+            + self.count_recovery_steps()
+    }
+
+    pub(super) fn has_procedure(&self, chain: ChainId) -> bool {
+        self.procedures
+            .values()
+            .any(|procedure| procedure.chain == chain)
     }
 
     /// Tells whether a running key change will move the seat of `peer` to a new machine.
@@ -36,7 +43,7 @@ impl Nodes {
     /// Does nothing while the committee has another procedure. A committee has one key change in a run.
     pub(super) async fn begin_procedure(&mut self, fault_index: usize, fault: &Fault) {
         let (chain, seat) = (fault.chain, fault.nodes[0]);
-        if self.procedures.values().any(|other| other.chain == chain) {
+        if self.has_procedure(chain) {
             return;
         }
         let mut peers = Vec::from_iter(list_peers(chain));

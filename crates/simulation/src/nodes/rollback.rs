@@ -37,10 +37,7 @@ impl Nodes {
         chain: ChainId,
         mut stopped_peers: Vec<PeerId>,
     ) {
-        // A recovery has suppressed the fault.
-        let Some(images) = self.rollback_images.remove(&fault_index) else {
-            return;
-        };
+        let images = (self.rollback_images.remove(&fault_index)).expect("the fault has begun");
         stopped_peers.extend(self.crash_nodes(list_peers(chain).collect()).await);
         for (peer, image) in images {
             if stopped_peers.contains(&peer) && self.may_lose_data(peer) {
