@@ -28,8 +28,6 @@ use std::{convert::Infallible, fmt::Display, path::PathBuf, sync::Arc, time::Dur
 pub struct NodeInputs {
     pub membership: Arc<Membership>,
     pub store: Arc<dyn Store>,
-    /// Rule STATE-1: this process has verified the state, and no failure has occurred since.
-    pub is_state_verified: bool,
     pub history: Arc<History>,
     /// On a zone, for its [`RootArchive`].
     pub root_history: Option<Arc<History>>,
@@ -119,11 +117,6 @@ pub fn start_node<E: Runtime, S, F: Display>(
         inputs.history,
         is_new_node,
     )?;
-    // A new node has only generated the state of block 0.
-    let is_generated = is_new_node && chain.head().height() == 0;
-    if chain.has_state() && !inputs.is_state_verified && !is_generated {
-        chain.require_verification();
-    }
     compare_log_with_store(&log, &*inputs.store, &membership)?;
     restore_history(&log, &chain)?;
     let peers = Arc::new(PeerTable::new(membership.committee.list_peers()));

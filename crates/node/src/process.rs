@@ -139,8 +139,6 @@ struct RestartState {
     has_seen_free_space: Arc<AtomicBool>,
     /// Since when every start has failed at a file outside the store.
     file_failure_time: Option<Instant>,
-    /// The next value of [`NodeInputs::is_state_verified`].
-    is_state_verified: bool,
 }
 
 /// Runs the node until the process is killed. Returns only an error that needs the operator.
@@ -248,7 +246,6 @@ fn run_until_failure(
     membership: &Arc<Membership>,
     restart_state: &mut RestartState,
 ) -> Result<Infallible, NodeError> {
-    let is_state_verified = std::mem::take(&mut restart_state.is_state_verified);
     let read_error_policy = match restart_state.file_failure_time {
         Some(time) if time.elapsed() >= MAX_TRANSIENT_DISK_FAILURE => ReadErrorPolicy::SkipFile,
         _ => ReadErrorPolicy::Fail,
@@ -308,7 +305,6 @@ fn run_until_failure(
             transport,
             worker_count: config.worker_thread_count.max(1),
             has_free_space,
-            is_state_verified,
         };
         let node = start_node(context.child("node"), inputs, start_services)?;
         let api_listener = tokio::net::TcpListener::from_std(api_listener).map_err(|cause| {
@@ -329,7 +325,6 @@ fn run_until_failure(
             _ = network_task => Err(NodeError::TaskStopped { task: "network" }),
             _ = api => Err(NodeError::TaskStopped { task: "api" }),
             step = context.follow_system_clock(&node.timing, &node.chain) => {
-                restart_state.is_state_verified = !node.chain.needs_verification();
                 Err(NodeError::ClockStepped { step })
             },
         }

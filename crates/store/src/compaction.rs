@@ -16,6 +16,7 @@ use fjall::{AbstractTree, Database, Keyspace};
 
 use crate::StoreError;
 use crate::background::{FULL_PAUSE, Pacer, Stopped};
+use crate::verified_files::VerifiedFiles;
 
 /// fjall builds the filter of a compaction's last table, and syncs that table, while it blocks all
 /// reads. Its default of 64 MiB makes that stall four times as long.
@@ -70,16 +71,32 @@ impl Compactor {
     /// On a busy core the thread gets at least 2%.
     pub const MAX_PAUSE_COUNT: u32 = 2;
 
-    /// Compacts `keyspace` until the store closes or a compaction fails.
-    pub fn run_compactions(&self, database: &Database, keyspace: &Keyspace, mut pacer: Pacer) {
-        let mut pause = Duration::ZERO;
+    /// Compacts `keyspace` and verifies its new files, until the store closes or either fails.
+    pub fn run_compactions(
+        &self,
+        database: &Database,
+        keyspace: &Keyspace,
+        mut verified_files: VerifiedFiles,
+        mut pacer: Pacer,
+    ) {
+        let (mut pause, mut verified_version) = (Duration::ZERO, None);
         THREAD_FILTER.with(|filter| {
             filter.get_or_init(|| PacingFilter(Some((pacer.clone(), keyspace.clone()))));
         });
         while pacer.pause_for(pause).is_ok() {
             let _guard = self.lock.lock();
             let compact = AssertUnwindSafe(|| compact_once(database, keyspace));
-            pause = match catch_unwind(compact).unwrap_or(Err(StoreError::Poisoned)) {
+            let result = catch_unwind(compact).unwrap_or(Err(StoreError::Poisoned));
+            let verify_files = |has_changed| {
+                let version = Some(keyspace.tree.current_version().id());
+                if std::mem::replace(&mut verified_version, version) != version {
+                    let get_pause = || compute_pause(keyspace.tree.l0_run_count());
+                    verified_files
+                        .verify_files(keyspace, || pacer.record_entry(get_pause).is_ok())?;
+                }
+                Ok(has_changed)
+            };
+            pause = match result.and_then(verify_files) {
                 Ok(true) => Duration::ZERO,
                 Ok(false) => POLL_INTERVAL,
                 Err(error) => {

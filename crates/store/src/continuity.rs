@@ -8,10 +8,6 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-/// The key in [`crate::Table::Metadata`] that is present while the state table may not be what was
-/// written to it. The owner of the store deletes it once it has verified or replaced the table.
-pub const UNVERIFIED_STATE_KEY: &[u8] = b"store_state_is_unverified";
-
 /// Lower bounds of fjall's sequence numbers. The default starts a new chain of links.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Link {

@@ -17,11 +17,12 @@ use shardnote_protocol::encoding::{decode, encode};
 use crate::absence_cache::AbsenceCache;
 use crate::background::BackgroundThreads;
 use crate::compaction::{Compactor, PacingFilterFactory, build_fallback_strategy, list_levels};
-use crate::continuity::{Link, Seqnos, UNVERIFIED_STATE_KEY, is_continuous};
+use crate::continuity::{Link, Seqnos, is_continuous};
 use crate::file_checks::{check_and_read_links, classify_open_error};
 use crate::ingestion::{ingest_aged_entries, ingest_entries};
 use crate::key_value::is_range_empty;
 use crate::sync_marker::SyncMarker;
+use crate::verified_files::VerifiedFiles;
 use crate::{
     Durability, Entry, EntryIterator, KeyRange, ScanLimit, Store, StoreError, StoreReader, Table,
     TableFile, WriteBatch,
@@ -109,6 +110,8 @@ impl FjallStore {
             state: state.get_highest_seqno(),
             metadata: metadata.get_highest_seqno(),
         };
+        let mut verified_files = VerifiedFiles::load(directory);
+        verified_files.verify_files(store.get_keyspace(Table::State), || true)?;
         store.upgrade_format_version()?;
         store.check_continuity(&journal_links, &seqnos)?;
         let (compactor, database) = (store.compactor.clone(), store.database.clone());
@@ -116,7 +119,7 @@ impl FjallStore {
         store
             .threads
             .spawn_thread("store:compact", Compactor::MAX_PAUSE_COUNT, move |pacer| {
-                compactor.run_compactions(&database, &keyspace, pacer);
+                compactor.run_compactions(&database, &keyspace, verified_files, pacer);
             })?;
         Ok(store)
     }
@@ -136,6 +139,7 @@ impl FjallStore {
         entry_count: u64,
         entries: &mut dyn Iterator<Item = Entry>,
     ) -> Result<(), StoreError> {
+        self.prepare_bulk_change(Table::State)?;
         let _guard = self.compactor.lock.lock();
         let keyspace = self.get_keyspace(Table::State);
         self.absence_cache
@@ -169,7 +173,7 @@ impl FjallStore {
         }
     }
 
-    /// Sets [`UNVERIFIED_STATE_KEY`] if the state table has a hole.
+    /// Removes the label of the state table if that has a hole.
     fn check_continuity(&self, journal_links: &[Link], seqnos: &Seqnos) -> Result<(), StoreError> {
         let link = (self.get(Table::Metadata, Link::KEY)?).and_then(|bytes| decode(&bytes).ok());
         if is_continuous(journal_links, link, seqnos) {
@@ -177,9 +181,18 @@ impl FjallStore {
                 .update_link(|current| *current = link.unwrap_or_default())
                 .map(drop);
         }
-        let mut batch = WriteBatch::new();
-        batch.put(Table::Metadata, UNVERIFIED_STATE_KEY, []);
+        let mut batch = WriteBatch::remove_state_label();
         batch.put(Table::Metadata, Link::KEY, encode(&Link::default()));
+        self.write(batch, Durability::Synced)
+    }
+
+    /// Precedes a change of the files of `table` that bypasses the journal. The change flushes the table,
+    /// so the journal needs a sync: see [`Self::seal_full_memtables`].
+    fn prepare_bulk_change(&self, table: Table) -> Result<(), StoreError> {
+        let batch = match table {
+            Table::State => WriteBatch::remove_state_label(),
+            _ => WriteBatch::new(),
+        };
         self.write(batch, Durability::Synced)
     }
 
@@ -302,7 +315,8 @@ impl StoreReader for FjallStore {
 }
 
 impl Store for FjallStore {
-    fn write(&self, batch: WriteBatch, durability: Durability) -> Result<(), StoreError> {
+    fn write(&self, mut batch: WriteBatch, durability: Durability) -> Result<(), StoreError> {
+        batch.invalidate_state_label();
         if let Some(error) = self.compactor.failure.get() {
             return Err(error.clone());
         }
@@ -359,8 +373,7 @@ impl Store for FjallStore {
         table: Table,
         entries: &mut dyn Iterator<Item = Entry>,
     ) -> Result<(), StoreError> {
-        // Ingestion flushes `table`: see `seal_full_memtables`.
-        self.sync_journal(&*self.lock_writes()?)?;
+        self.prepare_bulk_change(table)?;
         self.absence_cache
             .track_write(AbsenceCache::list_all_slots(), || {
                 ingest_entries(&self.database, self.get_keyspace(table), entries)
@@ -382,7 +395,7 @@ impl Store for FjallStore {
     fn clear_table(&self, table: Table) -> Result<(), StoreError> {
         // `Keyspace::clear` would write a journal entry that `check_files` does not know.
         let keyspace = self.get_keyspace(table);
-        self.sync_journal(&*self.lock_writes()?)?;
+        self.prepare_bulk_change(table)?;
         keyspace.flush(true)?;
         let drop_files = || keyspace.tree.drop_range::<&[u8], _>(..);
         (self.absence_cache).track_write(AbsenceCache::list_all_slots(), drop_files)?;

@@ -160,7 +160,8 @@ impl StoreReader for MemoryStore {
 }
 
 impl Store for MemoryStore {
-    fn write(&self, batch: WriteBatch, durability: Durability) -> Result<(), StoreError> {
+    fn write(&self, mut batch: WriteBatch, durability: Durability) -> Result<(), StoreError> {
+        batch.invalidate_state_label();
         let mut state = self.lock_writable_state()?;
         for ((table, key), value) in batch.operations {
             let previous_value = state.tables.replace_value(table, key.clone(), value);
@@ -195,6 +196,8 @@ impl Store for MemoryStore {
 
     fn clear_table(&self, table: Table) -> Result<(), StoreError> {
         self.lock_writable_state()?.tables.0[table as usize] = Arc::default();
-        self.write(WriteBatch::new(), Durability::Synced)
+        let mut batch = WriteBatch::new();
+        batch.delete(table, [0]);
+        self.write(batch, Durability::Synced)
     }
 }

@@ -3,19 +3,28 @@
 //! These tests also pin two assumptions about fjall: the sequence number of a batch is at least the
 //! counter's value before its commit, and flushes and compactions keep the numbers of entries.
 
-use std::{fs, path::Path};
+use std::{
+    fs,
+    path::{Path, PathBuf},
+};
 
 use shardnote_store::*;
 
 fn write_entry(store: &FjallStore, key: u8) {
     let mut batch = WriteBatch::new();
     batch.put(Table::State, [key], [key]);
-    batch.put(Table::Metadata, *b"head", [key]);
+    batch.put(Table::Metadata, STATE_LABEL_KEY, [key]);
     store.write(batch, Durability::Synced).unwrap();
 }
 
-fn is_unverified(store: &FjallStore) -> bool {
-    (store.get(Table::Metadata, UNVERIFIED_STATE_KEY).unwrap()).is_some()
+fn write_label(store: &dyn Store) {
+    let mut batch = WriteBatch::new();
+    batch.put(Table::Metadata, STATE_LABEL_KEY, []);
+    store.write(batch, Durability::Synced).unwrap();
+}
+
+fn is_unverified(store: &dyn Store) -> bool {
+    (store.get(Table::Metadata, STATE_LABEL_KEY).unwrap()).is_none()
 }
 
 /// Writes until fjall has flushed every table and deleted its first journal.
@@ -57,9 +66,7 @@ fn notices_an_old_manifest_although_the_journal_restores_the_newest_entry() {
             ([false, true], true)
         );
     }
-    let mut batch = WriteBatch::new();
-    batch.delete(Table::Metadata, UNVERIFIED_STATE_KEY);
-    open_store().write(batch, Durability::Synced).unwrap();
+    write_label(&open_store());
     write_entry(&open_store(), 3);
     assert!(!is_unverified(&open_store()));
 }
@@ -73,6 +80,7 @@ fn notices_a_lost_ingestion_and_a_deleted_journal() {
         let paths = ["current", "v0"].map(|name| directory.path().join("keyspaces/1").join(name));
         let old_files = paths.map(|path| (fs::read(&path).unwrap(), path));
         (store.ingest(Table::State, &mut [(vec![1], vec![1])].into_iter())).unwrap();
+        write_label(&store);
         drop(store);
         assert!(!is_unverified(&open_store()));
         match deletes_journal {
@@ -116,5 +124,79 @@ fn any_missing_file_is_harmless_or_noticed_and_never_an_unclassified_error() {
                 );
             }
         }
+    }
+}
+
+#[test]
+fn every_change_of_the_state_without_a_label_removes_the_label() {
+    let directory = tempfile::tempdir().unwrap();
+    let stores: [&dyn Store; 2] = [
+        &FjallStore::open(directory.path()).unwrap(),
+        &MemoryStore::new(),
+    ];
+    let changes: [fn(&dyn Store, Table); 3] = [
+        |store, table| {
+            let mut batch = WriteBatch::new();
+            batch.delete(table, [1]);
+            store.write(batch, Durability::Buffered).unwrap();
+        },
+        |store, table| (store.ingest(table, &mut [(vec![1], vec![1])].into_iter())).unwrap(),
+        |store, table| store.clear_table(table).unwrap(),
+    ];
+    for store in stores {
+        for (change_index, change_table) in changes.iter().enumerate() {
+            write_label(store);
+            change_table(store, Table::Headers);
+            assert!(!is_unverified(store), "change_index={change_index}");
+            change_table(store, Table::State);
+            assert!(is_unverified(store), "change_index={change_index}");
+        }
+    }
+}
+
+/// Returns a closed store whose state is one verified file with the entry `key`, and that file's path.
+fn create_store_with_file(key: u8) -> (tempfile::TempDir, PathBuf) {
+    let directory = tempfile::tempdir().unwrap();
+    let store = FjallStore::open(directory.path()).unwrap();
+    (store.ingest(Table::State, &mut [(vec![key], vec![key; 100])].into_iter())).unwrap();
+    write_label(&store);
+    drop(store);
+    assert!(!is_unverified(&FjallStore::open(directory.path()).unwrap()));
+    let mut files = fs::read_dir(directory.path().join("keyspaces/1/tables")).unwrap();
+    let path = files.next().unwrap().unwrap().path();
+    (directory, path)
+}
+
+/// Every block of the other store's file has a valid checksum, and no lookup reads the flipped bit.
+#[test]
+fn an_open_finds_a_verified_file_that_was_replaced_or_modified() {
+    let (_other_directory, other_path) = create_store_with_file(2);
+    let other_contents = fs::read(other_path).unwrap();
+    for is_replaced in [true, false] {
+        let (directory, path) = create_store_with_file(1);
+        let (contents, time) = (
+            fs::read(&path).unwrap(),
+            path.metadata().unwrap().modified(),
+        );
+        let mut modified_contents = contents.clone();
+        modified_contents[60] ^= 1;
+        fs::write(
+            &path,
+            if is_replaced {
+                &other_contents
+            } else {
+                &modified_contents
+            },
+        )
+        .unwrap();
+        let file = fs::File::options().write(true).open(&path).unwrap();
+        file.set_modified(time.unwrap()).unwrap();
+        let result = FjallStore::open(directory.path()).map(drop);
+        assert!(
+            matches!(result, Err(StoreError::Corrupt { .. })),
+            "{result:?}"
+        );
+        fs::write(&path, contents).unwrap();
+        assert!(!is_unverified(&FjallStore::open(directory.path()).unwrap()));
     }
 }

@@ -25,13 +25,16 @@ use shardnote_protocol::{
     genesis::Genesis,
 };
 use shardnote_store::{
-    Durability, Store, StoreError, Table, UNVERIFIED_STATE_KEY, WriteBatch, read_metadata,
+    Durability, STATE_LABEL_KEY, Store, StoreError, Table, WriteBatch, read_metadata,
 };
-use std::sync::{
-    Arc,
-    atomic::{AtomicBool, AtomicU64, Ordering},
+use std::{
+    ops::Bound::Unbounded,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicU64, Ordering},
+    },
 };
-use writer::put_writes;
+use writer::{put_state_label, put_writes};
 
 /// The network id and the chain of the store.
 const OWNER_KEY: &[u8] = b"owner";
@@ -115,9 +118,14 @@ impl FinalizedChain {
                     Some(_) => batch.put(Table::Metadata, INSTALLING_KEY, encode(&())),
                     None => {}
                 }
-                // The metadata has lost entries, so the state table is not empty.
-                if store.get(Table::Metadata, HEAD_KEY)?.is_some() {
-                    batch.put(Table::Metadata, UNVERIFIED_STATE_KEY, []);
+                // Otherwise the state table may hold entries that the metadata has lost.
+                let is_generated = is_new_node && store.get(Table::Metadata, HEAD_KEY)?.is_none();
+                if is_generated
+                    || store
+                        .get_last_entry(Table::State, (Unbounded, Unbounded))?
+                        .is_none()
+                {
+                    put_state_label(&mut batch, &state.header);
                 }
                 put_writes(&mut batch, &writes);
                 batch.put(Table::Metadata, OWNER_KEY, encode(&owner));
@@ -136,15 +144,22 @@ impl FinalizedChain {
         // Only its size is needed, as an estimate.
         let head_block = history.read_block(record.state.header.height);
         let head_block = head_block.unwrap_or_else(|| block.clone());
+        let label = store.get(Table::Metadata, STATE_LABEL_KEY)?;
+        let has_label = label == Some(encode(&record.state.header.compute_digest()));
+        let has_state = store.get(Table::Metadata, INSTALLING_KEY)?.is_none();
+        if has_state && has_label {
+            let height = record.state.header.height;
+            tracing::info!(height, "the state matches its head, as its label shows");
+        }
         let failure = Arc::default();
         Ok(Self(Arc::new(Shared {
             genesis_block: Arc::new(block),
             head: Watch::new(Head::new(record, &head_block, &*store, &failure)),
             history,
             write_lock: Mutex::default(),
-            has_state: AtomicBool::new(store.get(Table::Metadata, INSTALLING_KEY)?.is_none()),
+            has_state: AtomicBool::new(has_state),
             doubts: Watch::new(Doubts {
-                needs_verification: store.get(Table::Metadata, UNVERIFIED_STATE_KEY)?.is_some(),
+                needs_verification: has_state && !has_label,
                 divergence: None,
             }),
             phase: Watch::new(Phase::CatchingUp),

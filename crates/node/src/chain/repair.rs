@@ -2,12 +2,12 @@
 
 use super::{
     FinalizedChain, HEAD_KEY, HeadRecord, INSTALLING_KEY, get_lower_bound,
-    writer::{ChainWriter, put_writes},
+    writer::{ChainWriter, put_state_label, put_writes},
 };
 use crate::Divergence;
 use shardnote_ledger::{create_genesis_block, list_checkpoint_entries};
 use shardnote_protocol::{encoding::encode, genesis::Genesis};
-use shardnote_store::{Durability, ScanLimit, StoreError, Table, UNVERIFIED_STATE_KEY, WriteBatch};
+use shardnote_store::{Durability, ScanLimit, StoreError, Table, WriteBatch};
 use std::ops::Bound;
 
 const DELETION_LIMIT: ScanLimit = ScanLimit {
@@ -18,7 +18,7 @@ const DELETION_LIMIT: ScanLimit = ScanLimit {
 /// The reasons not to vote on the state table.
 #[derive(Default)]
 pub(super) struct Doubts {
-    /// Set at a start, and while the store has [`UNVERIFIED_STATE_KEY`].
+    /// Set while the state table lacks the head's label.
     pub needs_verification: bool,
     pub divergence: Option<Divergence>,
 }
@@ -26,11 +26,6 @@ pub(super) struct Doubts {
 impl FinalizedChain {
     pub(crate) fn needs_verification(&self) -> bool {
         self.0.doubts.read(|doubts| doubts.needs_verification)
-    }
-
-    /// Keeps the node from voting until [`ChainWriter::finish_verification`].
-    pub(crate) fn require_verification(&self) {
-        (self.0.doubts).update(|doubts| doubts.needs_verification = true);
     }
 
     pub(crate) fn report_divergence(&self, divergence: Divergence) {
@@ -54,20 +49,19 @@ impl FinalizedChain {
 impl ChainWriter<'_> {
     /// Keeps the node from voting, also after a restart, until [`Self::finish_verification`].
     pub fn request_verification(&mut self) -> Result<(), StoreError> {
-        self.chain.require_verification();
-        let mut batch = WriteBatch::new();
-        batch.put(Table::Metadata, UNVERIFIED_STATE_KEY, []);
-        self.chain.0.store.write(batch, Durability::Synced)
+        (self.chain.0.doubts).update(|doubts| doubts.needs_verification = true);
+        (self.chain.0.store).write(WriteBatch::remove_state_label(), Durability::Synced)
     }
 
     /// A table that is not intact stays as it is, until a snapshot is merged over it or it is reset.
     pub fn finish_verification(&mut self, is_intact: bool) -> Result<(), StoreError> {
-        if !is_intact {
+        if is_intact {
+            let mut batch = WriteBatch::new();
+            put_state_label(&mut batch, &self.chain.head().state.header);
+            self.chain.0.store.write(batch, Durability::Synced)?;
+        } else {
             self.modify_entries()?;
         }
-        let mut batch = WriteBatch::new();
-        batch.delete(Table::Metadata, UNVERIFIED_STATE_KEY);
-        self.chain.0.store.write(batch, Durability::Synced)?;
         (self.chain.0.doubts).update(|doubts| doubts.needs_verification = false);
         Ok(())
     }
@@ -95,6 +89,7 @@ impl ChainWriter<'_> {
         store.ingest(Table::State, &mut list_checkpoint_entries(genesis, chain))?;
         let (executed, mut batch) = (create_genesis_block(genesis, chain), WriteBatch::new());
         put_writes(&mut batch, &executed.writes);
+        put_state_label(&mut batch, &executed.state.header);
         let record = HeadRecord {
             state: executed.state,
             certificate: None,

@@ -5,9 +5,7 @@ use crate::{
     support::{Shard, get_peer, run_shard},
 };
 use shardnote_node::Phase;
-use shardnote_store::{
-    Durability, Entry, Store, StoreReader, Table, UNVERIFIED_STATE_KEY, WriteBatch,
-};
+use shardnote_store::{Durability, Entry, STATE_LABEL_KEY, Store, StoreReader, Table, WriteBatch};
 use std::ops::Range;
 
 fn list_entries(shard: &Shard, index: u8) -> Vec<Entry> {
@@ -18,21 +16,22 @@ fn list_entries(shard: &Shard, index: u8) -> Vec<Entry> {
         .collect()
 }
 
-/// Restarts all nodes, `indexes` without one nullifier. Unless the store `is_noticed` to be damaged
-/// when it opens, a false entry keeps the count.
-async fn lose_nullifier(shard: &mut Shard, indexes: Range<u8>, is_noticed: bool) {
+/// Restarts all nodes, `indexes` with a false entry in place of one nullifier. If the store `keeps_label`,
+/// the damage is like that of a faulty compaction, which nothing but the hash of all entries shows.
+async fn lose_nullifier(shard: &mut Shard, indexes: Range<u8>, keeps_label: bool) {
     shard.run_load(3000).await;
     shard.crash_nodes(0..10).await;
     for index in indexes {
         let mut batch = WriteBatch::new();
         let (key, _) = list_entries(shard, index).pop().unwrap();
         assert_eq!(key[0], b'n');
-        match is_noticed {
-            true => batch.put(Table::Metadata, UNVERIFIED_STATE_KEY, []),
-            false => batch.put(Table::State, [&key[..], &[0]].concat(), []),
-        }
+        batch.put(Table::State, [&key[..], &[0]].concat(), []);
         batch.delete(Table::State, key);
         let store = &shard.cluster.disks[&get_peer(index)].store;
+        if keeps_label {
+            let label = store.get(Table::Metadata, STATE_LABEL_KEY).unwrap();
+            batch.put(Table::Metadata, STATE_LABEL_KEY, label.unwrap());
+        }
         store.write(batch, Durability::Synced).unwrap();
     }
     shard.start_nodes(0..10).await;
@@ -40,21 +39,19 @@ async fn lose_nullifier(shard: &mut Shard, indexes: Range<u8>, is_noticed: bool)
 
 #[test]
 fn a_quorum_with_a_lost_nullifier_votes_only_after_its_repair() {
-    for is_noticed in [true, false] {
-        run_shard(60, async |shard| {
-            lose_nullifier(shard, 0..7, is_noticed).await;
-            let mut waiting_indexes = Vec::from_iter(0..7);
-            for _ in 0..10_000 {
-                let is_voting = |index: &mut u8| shard.get_chain(*index).phase() == Phase::Voting;
-                for index in waiting_indexes.extract_if(.., is_voting) {
-                    assert_entries_match_head(shard, index);
-                }
-                shard.sleep_ms(1).await;
+    run_shard(60, async |shard| {
+        lose_nullifier(shard, 0..7, false).await;
+        let mut waiting_indexes = Vec::from_iter(0..7);
+        for _ in 0..10_000 {
+            let is_voting = |index: &mut u8| shard.get_chain(*index).phase() == Phase::Voting;
+            for index in waiting_indexes.extract_if(.., is_voting) {
+                assert_entries_match_head(shard, index);
             }
-            assert!(waiting_indexes.is_empty());
-            shard.assert_node_votes(0).await;
-        });
-    }
+            shard.sleep_ms(1).await;
+        }
+        assert!(waiting_indexes.is_empty());
+        shard.assert_node_votes(0).await;
+    });
 }
 
 #[test]
@@ -66,10 +63,30 @@ fn a_start_finds_a_lost_nullifier_that_the_store_has_not_noticed() {
     });
 }
 
+/// The node votes with the false entry, which shows that its start has not read the state.
+#[test]
+fn a_start_trusts_a_labelled_state_and_the_scrub_repairs_it() {
+    run_shard(24, async |shard| {
+        lose_nullifier(shard, 0..1, true).await;
+        let has_false_entry = |shard: &Shard| {
+            list_entries(shard, 0)
+                .iter()
+                .any(|(key, _)| key.len() == 34)
+        };
+        while shard.get_chain(0).phase() != Phase::Voting {
+            shard.sleep_ms(1).await;
+        }
+        assert!(has_false_entry(shard));
+        shard.sleep_ms(3000).await;
+        shard.assert_node_votes(0).await;
+        assert_entries_match_head(shard, 0);
+    });
+}
+
 #[test]
 fn ten_damaged_states_are_rebuilt_from_history() {
     run_shard(61, async |shard| {
-        lose_nullifier(shard, 0..10, true).await;
+        lose_nullifier(shard, 0..10, false).await;
         let entries = list_entries(shard, 0);
         shard.sleep_ms(2000).await;
         assert!(

@@ -11,7 +11,7 @@ use shardnote_node::{
     testing::{DataImage, MemoryLogFiles, list_peers},
 };
 use shardnote_protocol::{chain::ChainId, genesis::MAX_FAULTY_COUNT};
-use shardnote_store::{Durability, Store, StoreReader, Table, UNVERIFIED_STATE_KEY, WriteBatch};
+use shardnote_store::{Durability, Store, StoreReader, Table, WriteBatch};
 
 use super::{Node, Nodes};
 use crate::fault::DiskOutcome;
@@ -177,8 +177,7 @@ impl Nodes {
         }
     }
 
-    /// Removes an entry, which only the node's count of the entries shows. Or changes one and marks
-    /// the state as unverified, as the store does when it opens a rolled-back table.
+    /// Removes or changes an entry. The store then removes the label, as it does for a rolled-back table.
     fn damage_state(&mut self, peer: PeerId) {
         let (store, mut batch) = (&self.cluster.disks[&peer].store, WriteBatch::new());
         let Some(Ok((key, mut value))) = store.iterate_table(Table::State).choose(&mut self.rng)
@@ -188,7 +187,6 @@ impl Nodes {
         if let Some(byte) = value.last_mut() {
             *byte ^= self.rng.random_range(1..=u8::MAX);
             batch.put(Table::State, key, value);
-            batch.put(Table::Metadata, UNVERIFIED_STATE_KEY, []);
         } else {
             batch.delete(Table::State, key);
         }
