@@ -14,7 +14,7 @@ Models that tested or fixed the product found these.
 | A light wallet's `serve` syncs for a chosen id and for some lookups, which shows their times to its gateway | By reading |
 | A payment that `recover` credits to a request is `recovered`, for no request, on other devices | By reading |
 | After an amendment, a copy without the newest file lists withdrawn refunded wages as unpaid until the payroll ends | By reading |
-| A node's recovery service is unauthenticated, accepts 48 MiB and has 16 queue slots, so a client that reaches it can delay a recovery | By reading |
+| A node buffers at most 8 MiB for a client that is no gateway, so `recovery` cannot send it a larger notarized branch | By reading |
 | A zone that loses its acceptance of a shard's record can cite that shard's abandoned blocks, if its signers accept that the shard is `silent` | By reading |
 | A zone resumes on the signature of a stopped root's record. If all three tiers have lost blocks and the signers accept a `silent` shard, the zone can drop a batch or an acceptance that this shard relies on | By reading |
 | With 64 busy shards, the batches of read fences cost a gateway up to 2.1 cores | Once, with mock nodes at optimization level 1 |

@@ -18,7 +18,7 @@ use tonic::{Request, Response, Status};
 
 use crate::proto::Payload;
 use crate::proto::recovery_server::{Recovery, RecoveryServer};
-use crate::service::{decode_request, require_network_id};
+use crate::service::{decode_request, get_client_quota, require_network_id};
 use crate::{ApiError, CertifiedResponse};
 
 /// The largest request. It holds all blocks that a committee can notarize without finalizing one.
@@ -134,8 +134,10 @@ impl CertifiedResponse for RecoveryResponse {
 
 /// What a node provides to the recovery service.
 pub trait RecoveryHandler: Send + Sync + 'static {
+    /// `client_id` is the same for all requests of one client address.
     fn handle_recovery(
         &self,
+        client_id: u64,
         request: RecoveryRequest,
     ) -> impl Future<Output = Result<RecoveryResponse, ApiError>> + Send;
 }
@@ -157,7 +159,10 @@ struct RecoveryService<H>(Arc<H>);
 #[tonic::async_trait]
 impl<H: RecoveryHandler> Recovery for RecoveryService<H> {
     async fn recover(&self, request: Request<Payload>) -> Result<Response<Payload>, Status> {
-        let response = self.0.handle_recovery(decode_request(request.get_ref())?);
+        let client_id = get_client_quota(&request)?.id();
+        let response = self
+            .0
+            .handle_recovery(client_id, decode_request(request.get_ref())?);
         Ok(Response::new(Payload::from_value(&response.await?)))
     }
 }

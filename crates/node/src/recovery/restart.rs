@@ -67,6 +67,11 @@ enum Refusal {
     OtherRecord,
     #[error("the headers do not show an acceptance by chains={chains:?}")]
     NotAccepted { chains: Vec<ChainId> },
+    #[error("header_count={header_count} is above max_count={max_count}, the number of chains")]
+    TooManyHeaders {
+        header_count: usize,
+        max_count: usize,
+    },
     #[error("the proposal lacks the signed form of a record that it accepts")]
     UnsignedRecord,
     #[error(transparent)]
@@ -160,6 +165,13 @@ fn check_acceptance(
     let (genesis, summary) = (&replica.membership.genesis, record.summarize());
     let chains = match acceptance {
         Acceptance::Headers(proofs) => {
+            let (header_count, max_count) = (proofs.len(), genesis.list_chains().count());
+            if header_count > max_count {
+                return Err(Refusal::TooManyHeaders {
+                    header_count,
+                    max_count,
+                });
+            }
             for proof in proofs {
                 proof.verify_tip(&replica.committees, proof.header.chain)?;
             }
@@ -224,13 +236,13 @@ impl<E: Runtime> Recovery<E> {
         &self,
         mut requests: RequestReceiver,
     ) -> Result<Infallible, NodeError> {
-        while let Some((request, sender)) = requests.recv().await {
-            let response = match self.answer_request(request).await {
+        while let Some(queued) = requests.recv().await {
+            let response = match self.answer_request(queued.request).await {
                 Ok(response) => response,
                 Err(Refusal::Failure(error)) => return Err(error),
                 Err(refusal) => RecoveryResponse::Refused(refusal.to_string()),
             };
-            sender.send(response).ok();
+            queued.response_sender.send(response).ok();
         }
         std::future::pending().await
     }
@@ -303,12 +315,16 @@ impl<E: Runtime> Recovery<E> {
         ))
     }
 
-    async fn import_blocks(&self, segments: Vec<Segment<Block>>) -> Result<(), Refusal> {
+    async fn import_blocks(&self, mut segments: Vec<Segment<Block>>) -> Result<(), Refusal> {
         let replica = &self.replica;
         if replica.chain.phase() == Phase::Voting && replica.log.is_intact() {
             return Err(Refusal::Voting);
         }
         let head = self.get_verified_head()?.head;
+        // Anyone can replay old blocks, whose certificates would take seconds to verify.
+        segments.retain(|segment| {
+            (segment.blocks.last()).is_some_and(|last| last.header.height > head.height())
+        });
         let blocks = || segments.iter().flat_map(|segment| &segment.blocks);
         let Some(child) = blocks().find(|block| block.header.height > head.height()) else {
             return Ok(());

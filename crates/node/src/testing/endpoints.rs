@@ -69,7 +69,7 @@ impl Endpoints for ClusterEndpoints {
     ) -> Result<RecoveryResponse, ApiError> {
         let node = self.nodes.get(&PeerId { chain, index });
         let (requests, _) = node.ok_or_else(|| create_error(Source::Node { chain, index }))?;
-        requests.handle_recovery(request).await
+        requests.handle_recovery(0, request).await
     }
 
     fn list_archives(&self) -> Vec<Source> {
