@@ -19,6 +19,4 @@ Models that tested or fixed the product found these.
 | A zone resumes on the signature of a stopped root's record. If all three tiers have lost blocks and the signers accept a `silent` shard, the zone can drop a batch or an acceptance that this shard relies on | By reading |
 | With 64 busy shards, the batches of read fences cost a gateway up to 2.1 cores | Once, with mock nodes at optimization level 1 |
 | No test replaces `copy_that_an_earlier_release_has_synced_pays_a_refunded_invoice`, or covers a recovery with full disks or an outdated network file | By reading |
-| Three tests lost strictness with rule START-1 and block version 4: `replay_asks_each_slow_source_once` accepts 2 senders instead of 3, the lying witnesses of `cluster/status.rs` are 2 for 10 s instead of 3 for 75 s, and the service tests start after the first mint | By reading |
 | An invoice with `--expires-in` that is issued while its shard's clock is behind becomes `unpaid` later by that error | On real processes |
-| The comment of `check_replaced_history` says that nodes would continue the old chain. They probably halt with lost logs, and no test covers that | By reading |

@@ -315,13 +315,17 @@ fn check_isolated_nodes(devnet: &Devnet, proxy: &Proxy) {
 }
 
 /// The shard's nodes start again from the genesis, while the gateways keep their archives.
-/// No gateway and no zone node answers meanwhile, or the nodes would continue the old chain (rule START-1).
+/// No gateway and no zone node answers meanwhile, or the nodes would sign no block (rule START-1).
 fn check_replaced_history(devnet: &Devnet, runtime: &Runtime) {
     let [running, stopped] =
         ["gateway-0", "gateway-2"].map(|name| devnet.find_process(name).unwrap());
     let nodes: Vec<_> = devnet.list_nodes(SHARD).collect();
-    let fetch_height =
-        || fetch_status(devnet, "--safe-to-stop shard-0-0")["nodes"][9]["height"].as_u64();
+    let fetch_height = || {
+        runtime
+            .block_on(devnet.fetch_status(nodes[9]))
+            .unwrap()
+            .height()
+    };
     devnet.kill_processes([stopped]).unwrap();
     let old_height = fetch_height();
     let evidence_age_ms = fetch_status(devnet, "")["evidence_age_ms"].as_u64();

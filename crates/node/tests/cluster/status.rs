@@ -69,15 +69,15 @@ fn false_heights_make_a_node_neither_ready_early_nor_wait() {
     }
 }
 
-/// Rule START-1. Node 0 has lost its log, and two peers inflate the views of their certificates. At first
-/// it reaches only 6 of the others.
+/// Rule START-1. Node 0 has lost its log, and three peers inflate the views of their certificates. That
+/// leaves 6 witnesses, until one of the three stops lying.
 #[test]
 fn a_rejoin_needs_seven_witnesses_and_believes_no_view_without_its_certificate() {
     run_shard(75, async |shard| {
         let peer = get_peer(0);
         shard.run_load(500).await;
-        shard.crash_nodes(0..3).await;
-        let lie_count = start_liars(shard, 1..3, |response| {
+        shard.crash_nodes(0..4).await;
+        let lie_count = start_liars(shard, 1..4, |response| {
             if response[0] == TESTIMONY_TAG && response.len() > 100 {
                 // Two options, a length, the certificate's tag and its epoch precede the view, a varint.
                 let last_byte = response[9..].iter_mut().find(|byte| **byte < 0x80);
@@ -87,13 +87,17 @@ fn a_rejoin_needs_seven_witnesses_and_believes_no_view_without_its_certificate()
         })
         .await;
         shard.cluster.disks.get_mut(&peer).unwrap().log = Arc::default();
-        shard.cluster.set_link(get_peer(9), peer, None).await;
         shard.run_load(10_000).await;
         shard.start_nodes([0]).await;
-        shard.run_load(10_000).await;
+        shard.sleep_ms(5000).await;
+        let get_timestamp_ms = || shard.get_chain(0).head().state.header.context.timestamp_ms;
+        let first_timestamp_ms = get_timestamp_ms();
+        shard.sleep_ms(70_000).await;
+        assert!(get_timestamp_ms() > first_timestamp_ms + 65_000);
         assert_eq!(shard.get_chain(0).phase(), Phase::Rejoining);
 
-        shard.cluster.set_all_links(peer, Some(DEFAULT_LINK)).await;
+        shard.crash_nodes([3]).await;
+        shard.start_nodes([3]).await;
         shard.assert_node_votes(0).await;
         assert!(lie_count.load(Ordering::Relaxed) > 0);
     });

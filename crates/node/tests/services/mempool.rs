@@ -1,7 +1,10 @@
-use crate::network::{Network, PRIMARY, SHARD, get_shard_peer, run_network};
+use crate::network::{Network, PRIMARY, SHARD, ZONE, get_shard_peer, run_network};
 use futures::future::join;
 use shardnote_api::{NodeHandler, SubmitErrorCode::*, SubmitOrigin};
-use shardnote_protocol::{field::FieldElement, note::Nullifier, transaction::Transaction};
+use shardnote_node::testing::list_peers;
+use shardnote_protocol::{
+    chain::ChainId, field::FieldElement, note::Nullifier, transaction::Transaction,
+};
 
 const BACKUP: SubmitOrigin = SubmitOrigin {
     is_backup: true,
@@ -376,5 +379,45 @@ fn a_node_that_is_behind_reports_no_final_conflict_with_an_expired_transaction()
         let replacement = [network.build_transfer(&anchor, 0, 5)];
         let results = network.submit_transactions(0, PRIMARY, &replacement).await;
         assert_eq!(results, [Err(UnknownAnchor)]);
+    });
+}
+
+/// Rule ANCHOR-3. The other tests with a root start after the first mint.
+#[test]
+fn payments_across_the_first_mint_are_saved_once_or_expire() {
+    run_network(&[SHARD], async |network| {
+        let old_anchor = network.anchor();
+        for peer in [ZONE, ChainId::Root].into_iter().flat_map(list_peers) {
+            network.cluster.start_node(peer).await;
+        }
+        let mut nonce = 0;
+        while network.get_header(SHARD).extension.is_none() {
+            let transfer = [network.build_transfer(&old_anchor, nonce, 5)];
+            let results = network.submit_transactions(0, PRIMARY, &transfer).await;
+            let has_outcome = |network: &Network| {
+                network.count_saved(&transfer[0]) > 0
+                    || network.get_header(SHARD).extension.is_some()
+            };
+            network.wait_until(2000, has_outcome).await;
+            network.sleep(50).await;
+            let saved_count = network.count_saved(&transfer[0]);
+            assert!(
+                matches!(
+                    (results[0], saved_count),
+                    (Ok(()), 0 | 1) | (Err(Expired), 0)
+                ),
+                "{results:?}"
+            );
+            nonce += saved_count as u64;
+        }
+        assert!(nonce > 0);
+        network.sleep(100).await;
+        let [expired, current] =
+            [old_anchor, network.anchor()].map(|anchor| network.build_transfer(&anchor, nonce, 5));
+        let results = network
+            .submit_transactions(0, PRIMARY, &[expired, current.clone()])
+            .await;
+        assert_eq!(results, [Err(Expired), Ok(())]);
+        network.wait_until_saved(&[current]).await;
     });
 }

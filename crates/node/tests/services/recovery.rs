@@ -184,3 +184,45 @@ fn a_restored_committee_signs_nothing_below_a_block_that_an_adjacent_chain_holds
         });
     }
 }
+
+/// Rules START-1 and LOG-6. An operator has wiped every machine of a shard, and has initialized its keys again.
+#[test]
+fn a_committee_that_is_initialized_again_signs_no_block_while_its_zone_answers() {
+    run_network(&[], async |network| {
+        let peers = Vec::from_iter(list_peers(SHARD));
+        let new_logs = Vec::from_iter(
+            peers
+                .iter()
+                .map(|peer| (*network.cluster.disks[peer].log).clone()),
+        );
+        for peer in ALL_CHAINS.into_iter().flat_map(list_peers) {
+            network.cluster.start_node(peer).await;
+        }
+        let is_cited =
+            |network: &Network| network.get_header(ZONE).get_cited_branch(SHARD).view > 10;
+        network.wait_until(10_000, is_cited).await;
+        network.cluster.crash_nodes(&peers).await;
+        let votes = network.cluster.votes.clone();
+        let count_votes = || {
+            Vec::from_iter(
+                peers
+                    .iter()
+                    .map(|peer| votes.count_block_votes(*peer, u64::MAX)),
+            )
+        };
+        let vote_counts = count_votes();
+        for (&peer, log) in peers.iter().zip(new_logs) {
+            network
+                .cluster
+                .restore_data(peer, DataImage::default())
+                .await;
+            network.cluster.disks.get_mut(&peer).unwrap().log = Arc::new(log);
+            network.cluster.start_node(peer).await;
+        }
+        network.sleep(8000).await;
+        assert_eq!(
+            (count_votes(), network.get_header(SHARD).height),
+            (vote_counts, 0)
+        );
+    });
+}
