@@ -20,3 +20,5 @@ Models that tested or fixed the product found these.
 | With 64 busy shards, the batches of read fences cost a gateway up to 2.1 cores | Once, with mock nodes at optimization level 1 |
 | No test replaces `copy_that_an_earlier_release_has_synced_pays_a_refunded_invoice`, or covers a recovery with full disks or an outdated network file | By reading |
 | An invoice with `--expires-in` that is issued while its shard's clock is behind becomes `unpaid` later by that error | On real processes |
+| `replay_asks_each_slow_source_once` accepts 2 senders instead of 3. The third is not asked even with equal or newer statuses, for an unknown cause | In simulated time |
+| With 3 nodes down and a slow seat in the root, a simulated transfer took 4.8 s, before timeouts were changed for slow seats | Once, in simulated time |

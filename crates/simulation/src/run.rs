@@ -43,6 +43,7 @@ use super::{
 
 const TICK: Duration = Duration::from_millis(10);
 /// Every second group of this many seeds also draws rollbacks, which make the other faults rarer.
+/// Every second pair of groups also draws slow seats and recoveries.
 const SEED_GROUP_SIZE: u64 = 12;
 /// These faults have random streams of their own, so they do not change the other faults of a seed.
 const SLOW_SEAT_STREAM: u64 = 1;
@@ -93,7 +94,10 @@ pub fn run_seed(setup: &Setup, seed: u64, options: &SimulationOptions) -> SeedRe
     } else {
         let has_rollbacks = seed / SEED_GROUP_SIZE % 2 == 1;
         let mut scenario = Scenario::generate(genesis, traffic_ms, has_rollbacks, &mut rng);
-        scenario.add_slow_seats(&mut create_stream(seed, SLOW_SEAT_STREAM));
+        if seed / (2 * SEED_GROUP_SIZE) % 2 == 1 {
+            scenario.add_slow_seats(&mut create_stream(seed, SLOW_SEAT_STREAM));
+            scenario.allows_recoveries = true;
+        }
         scenario
     };
     tracing::debug!(byzantine_nodes = ?scenario.byzantine_nodes, zone_count, "drew the scenario");

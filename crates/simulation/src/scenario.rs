@@ -58,10 +58,7 @@ impl Scenario {
         rng: &mut impl Rng,
     ) -> Self {
         let chains: Vec<_> = genesis.list_chains().collect();
-        let mut scenario = Self {
-            allows_recoveries: true,
-            ..Self::default()
-        };
+        let mut scenario = Self::default();
         if rng.random_bool(0.5) {
             (chains.iter()).for_each(|chain| scenario.add_byzantine_nodes(*chain, rng));
         }

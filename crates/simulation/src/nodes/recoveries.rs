@@ -113,7 +113,7 @@ impl Nodes {
     /// Draws whether the run has one or two recoveries, and the chain and time of the first.
     pub fn plan_recoveries(&mut self, mut rng: ChaCha20Rng, start_ms: u64, traffic_ms: u64) {
         let chains = Vec::from_iter(self.keys.genesis.list_chains());
-        self.recovery = rng.random_ratio(1, 4).then(|| RecoveryProcedure {
+        self.recovery = rng.random_ratio(1, 2).then(|| RecoveryProcedure {
             chain: choose_value(&chains, &mut rng),
             next_loss_ms: start_ms + rng.random_range(0..=traffic_ms / 2),
             step_count: choose_value(&[2, 4], &mut rng),
