@@ -32,6 +32,8 @@ Certificates replace the claimed views of the old rejoin. Nobody can inflate the
   4 have voted to. With timeouts backed off to 10 s, a restart of 4 nodes made no block in 30 s; the existing test allows 3 s. A request
   for a statement now tells the peer that its sender is barred, and counts for rule TIME-4.
 - **Waiting for all statements lets one Byzantine witness halt a restart.** The node waits 2 epochs for those beyond 7, once for each start.
+- **Those waits added up.** A witness stopped after it had testified, and nodes waited for it in different views, which stalled a shard for
+  4.3 s in two simulations. A node now does not wait for a peer whose last status is 2 epochs old.
 - **One node down would have cost every restart 2 epochs.** A peer that is past its own bound is a true witness even if it was rolled back, so
   7 of them end the wait.
 - **A cited block cannot be required in the head.** After a power loss of all 10, only the logs have the last blocks, and only consensus

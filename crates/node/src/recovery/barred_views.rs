@@ -14,7 +14,7 @@ use crate::{
 };
 use commonware_macros::select;
 use futures::{StreamExt, stream::FuturesUnordered};
-use shardnote_protocol::genesis::QUORUM_SIZE;
+use shardnote_protocol::genesis::{COMMITTEE_SIZE, QUORUM_SIZE};
 use std::{convert::Infallible, future::pending};
 
 impl<E: Runtime> Recovery<E> {
@@ -59,8 +59,17 @@ impl<E: Runtime> Recovery<E> {
             FuturesUnordered::from_iter(self.client.peers.iter().map(wait_for_peer));
         let quorum_count = 1 + statements.by_ref().take(QUORUM_SIZE - 1).count().await;
         let timeout = self.context.sleep(self.replica.timeouts().witness_wait);
+        // Nodes can each notice a stopped witness in another view, and their waits would add up.
+        let expected_count = expected_count.min(COMMITTEE_SIZE - self.count_silent_peers());
         let late_statements = statements.take(expected_count.saturating_sub(quorum_count));
         quorum_count + late_statements.take_until(timeout).count().await
+    }
+
+    /// Counts the peers that have answered a status poll before, but none for `witness_wait`.
+    fn count_silent_peers(&self) -> usize {
+        let min_time = self.context.current() - self.replica.timeouts().witness_wait;
+        let reports = self.replica.peers.list_peers().into_iter();
+        (reports.filter(|report| report.reply_time.is_some_and(|time| time < min_time))).count()
     }
 
     async fn wait_for_statement(&self, peer: PeerId, view: u64) {
