@@ -2,10 +2,7 @@
 //! waits and payments of several processes may overlap.
 
 use shardnote_protocol::{
-    encryption::{OpenedNote, OutputScanner},
-    field::FieldElement,
-    note::Nullifier,
-    settlement::Spender,
+    encryption::OpenedNote, field::FieldElement, note::Nullifier, settlement::Spender,
     transaction::Effects,
 };
 use shardnote_wallet_core::{
@@ -25,10 +22,13 @@ use crate::{
 
 /// Applies `hits`, which are in ledger order.
 pub(crate) fn apply_hits(store: &Store, hits: &[Hit]) -> Result<()> {
-    let scanner = OutputScanner::new(&store.account.viewing_key);
+    let scanner = store.account.create_scanner();
     for hit in hits {
         if hit.tag.key != KeyId::HEAD {
             record_hit(store, hit.tag, &hit.batch)?;
+        }
+        if hit.tag.key == KeyId::RETIREMENT {
+            store.mark_retired()?;
         }
         let Some(opened) = scanner.open_as_payee(&hit.output) else {
             continue;
@@ -86,10 +86,12 @@ pub(crate) fn apply_income(store: &Store, hit: &Hit, opened: &OpenedNote) -> Res
     }
     let mut payment = Payment::from_incoming_note(store.account, opened, hit.output.commitment);
     // Rule TAG-5: otherwise a payer could test whether two requests belong to one wallet.
-    if !hit
-        .tag
-        .key
-        .matches_diversifier(store.account, opened.diversifier)
+    // All addresses of a till show that anyway.
+    if store.account.till_key.is_none()
+        && !hit
+            .tag
+            .key
+            .matches_diversifier(store.account, opened.diversifier)
     {
         payment.payee = None;
     }
@@ -278,7 +280,10 @@ fn add_note(store: &Store, opening: NoteOpening, batch: &BatchLocation) -> Resul
             &[&height, &opening.note.value],
         );
     }
-    store.insert_note(&batch.locate_note(opening))?;
+    // A till cannot tell when a note is spent, so it keeps none.
+    if store.account.till_key.is_none() {
+        store.insert_note(&batch.locate_note(opening))?;
+    }
     Ok(true)
 }
 

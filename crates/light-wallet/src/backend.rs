@@ -160,6 +160,16 @@ impl LightBackend {
         Ok(true)
     }
 
+    /// Rule TILL-3: returns the state of a till that keeps polling and is not stale. Such a till issues
+    /// invoices without a request, which would show the time of each sale.
+    async fn read_polling_till_state(&self) -> Result<Option<SyncState>> {
+        let context = self.context();
+        if context.account.till_key.is_none() || !context.fences().is_polled() {
+            return Ok(None);
+        }
+        Ok(Some(context.read_sync_state().await?).filter(|state| !state.is_stale))
+    }
+
     async fn update_cursor(&self) -> Result<()> {
         if self
             .context()
@@ -315,6 +325,15 @@ impl Backend for LightBackend {
         })
     }
 
+    fn sync_before_request(&self) -> BoxFuture<'_, Result<SyncState>> {
+        Box::pin(async {
+            match self.read_polling_till_state().await? {
+                Some(state) => Ok(state),
+                None => self.sync_before_spend().await,
+            }
+        })
+    }
+
     fn sync_closed_days(&self) -> BoxFuture<'_, Result<SyncState>> {
         Box::pin(async {
             self.synchronizer.sync_closed_days().await?;
@@ -346,6 +365,10 @@ impl Backend for LightBackend {
 
     fn prepare_request(&self, kind: RequestKind) -> BoxFuture<'_, Result<()>> {
         Box::pin(async move {
+            // Only a sync shows a till its retirement.
+            if self.context().account.till_key.is_some() {
+                return self.sync_before_request().await.map(drop);
+            }
             self.update_cursor().await?;
             if self
                 .context()

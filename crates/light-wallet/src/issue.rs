@@ -16,17 +16,27 @@ use shardnote_wallet_core::{
 use crate::{
     keys::{AddressNonce, KeyId, Series},
     state::{LightState, is_index_used, read_next_index, read_unused_index, write_next_index},
+    till,
 };
 
 /// Sets the address and the tag key of `request`. An invoice must have an expiry.
 pub(crate) fn issue_request(store: &Store, id: &PaymentId, request: &mut PaymentUri) -> Result<()> {
+    let diversifier = derive_order_diversifier(store.account, id, request);
+    // Rule TILL-3: a till's address depends only on the id and the terms.
+    if let (Some(_), Some(expiry_ms)) =
+        (&store.account.till_key, request.resolve_ledger_expiry_ms())
+    {
+        let series = till::select_series(expiry_ms, store.read_cursor()?.ledger_time_ms());
+        request.address = store.account.derive_address(diversifier);
+        return assign_tag_key(store, request, take_next_key(store, series)?);
+    }
     let series = match (request.kind, request.resolve_ledger_expiry_ms()) {
         (RequestKind::Invoice, Some(expiry_ms)) => {
             select_invoice_series(store, get_tag_period(expiry_ms))?
         }
         _ => Series::Standing,
     };
-    let nonce = get_order_tag(&derive_order_diversifier(store.account, id, request));
+    let nonce = get_order_tag(&diversifier);
     assign_key(store, request, take_next_key(store, series)?, nonce)
 }
 
@@ -138,6 +148,10 @@ fn assign_key(
     nonce: AddressNonce,
 ) -> Result<()> {
     request.address = key.derive_address(store.account, nonce);
+    assign_tag_key(store, request, key)
+}
+
+fn assign_tag_key(store: &Store, request: &mut PaymentUri, key: KeyId) -> Result<()> {
     request.tag_key = Some(key.derive_tag_key(store.account));
     let expires_at_ms = request
         .resolve_ledger_expiry_ms()

@@ -24,6 +24,12 @@ pub(crate) enum Series {
     Invoice {
         interval: u64,
     },
+    /// A till's short invoices that expire in this hour of ledger time.
+    Sale {
+        hour: u64,
+    },
+    /// Its index 0 shows a till its retirement.
+    Retirement,
 }
 
 /// Names one of the wallet's tag keys.
@@ -63,7 +69,8 @@ impl Series {
         match self {
             Self::Head => 0,
             Self::Standing => 16,
-            Self::Invoice { .. } => 32,
+            Self::Invoice { .. } | Self::Sale { .. } => 32,
+            Self::Retirement => 1,
         }
     }
 }
@@ -74,7 +81,15 @@ impl KeyId {
         index: 0,
     };
 
+    pub const RETIREMENT: Self = Self {
+        series: Series::Retirement,
+        index: 0,
+    };
+
     pub fn derive_tag_key(self, account: &Account) -> TagKey {
+        if let (Self::RETIREMENT, Some(key)) = (self, &account.till_key) {
+            return key.secret.derive_retirement_tag_key();
+        }
         let parts = [&account.viewing_key.diversifier_key[..], &encode(&self)];
         TagKey(*derive_secret("shardnote 2 light tag key", &parts))
     }

@@ -3,7 +3,7 @@
 //!
 //! | Modules | Job |
 //! |---|---|
-//! | `keys`, `head`, `search`, `rounds`, `funding` | The rules, as pure functions |
+//! | `keys`, `head`, `search`, `rounds`, `funding`, `till` | The rules, as pure functions |
 //! | `state`, `apply`, `issue`, `plan` | The rules over the store, within one transaction |
 //! | `operators`, `checkpoint` | Failover, timers and verified checkpoints |
 //! | `tables`, `blocks`, `epochs` | The sources of hits: queries, the tail and a scan |
@@ -30,6 +30,7 @@ mod search;
 mod state;
 mod sync;
 mod tables;
+mod till;
 mod wait;
 
 pub use self::{

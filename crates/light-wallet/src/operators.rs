@@ -84,13 +84,7 @@ pub(crate) fn list_gateway_urls(network: &Network, viewing_key: &ViewingKey) -> 
 
 /// Fails unless `network` has enough operators for a private query.
 pub fn check_operator_count(network: &Network) -> Result<()> {
-    require_operators(
-        network
-            .operators
-            .iter()
-            .filter(|operator| !operator.urls.is_empty())
-            .count(),
-    )
+    require_operators(network.count_serving_operators())
 }
 
 fn require_operators(operator_count: usize) -> Result<()> {

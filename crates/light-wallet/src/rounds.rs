@@ -197,6 +197,7 @@ mod tests {
             head: None,
             head_counts: BTreeMap::new(),
             undecided_tags: BTreeSet::new(),
+            sale_hours: None,
         };
         let (mut table, mut capacities) = (TableSearch::new(&[DAY]), Vec::new());
         while let Some(round) = table.plan_round(&mut search) {

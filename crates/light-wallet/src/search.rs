@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use crate::{
     head::Head,
     keys::{KeyId, Series, TagId},
+    till::SaleHours,
 };
 
 /// What decides which tags a device looks up. A search extends it with each match.
@@ -20,6 +21,8 @@ pub(crate) struct TagSearch {
     pub head_counts: BTreeMap<u64, u64>,
     /// The tags of the applied heads whose accept mask is unknown.
     pub undecided_tags: BTreeSet<TagId>,
+    /// Set in a till.
+    pub sale_hours: Option<SaleHours>,
 }
 
 impl TagSearch {
@@ -45,7 +48,7 @@ impl TagSearch {
                 &mut has_match,
             );
         }
-        for series in Series::list_payable(day) {
+        for series in list_series(self.sale_hours.as_ref(), day) {
             let mut unused_index = self.get_unused_index(series);
             let mut index = 0;
             while index < unused_index + series.gap_limit() {
@@ -102,6 +105,14 @@ impl TagSearch {
         }
         has_first_match
     }
+}
+
+/// Returns the series that a device looks up for `day`.
+pub(crate) fn list_series(sale_hours: Option<&SaleHours>, day: u64) -> Vec<Series> {
+    sale_hours.map_or_else(
+        || Series::list_payable(day).into(),
+        |hours| hours.list_series(day),
+    )
 }
 
 fn merge_maxima<K: Ord>(maxima: &mut BTreeMap<K, u64>, other: BTreeMap<K, u64>) {

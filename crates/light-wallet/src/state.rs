@@ -1,6 +1,6 @@
 //! What a light wallet stores besides the notes and the history.
 
-use std::mem::discriminant;
+use std::{collections::BTreeSet, mem::discriminant};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use shardnote_protocol::{field::FieldElement, header::Header};
@@ -13,7 +13,8 @@ use crate::{
     head::Head,
     hit::BatchLocation,
     keys::{KeyId, Series, TagId},
-    search::TagSearch,
+    search::{TagSearch, list_series},
+    till::SaleHours,
 };
 
 /// The day of a used index that extends the lookups, but never the indexes that may be issued.
@@ -140,8 +141,13 @@ pub(crate) fn read_search(store: &Store, first_day: u64) -> Result<TagSearch> {
             .query_rows("SELECT tag_id FROM light_undecided_heads", &[], |row| {
                 row.get_blob(0)
             })?;
+    let mut sale_hours = None;
+    if store.account.till_key.is_some() {
+        let synced_ms = store.read_synced_block()?.ledger_time_ms.unwrap_or(0);
+        sale_hours = Some(SaleHours::new(&store.account.genesis.timing, synced_ms));
+    }
     // A later series with a used index has a hit count of one of these days.
-    let mut all_series = std::collections::BTreeSet::from(Series::list_payable(first_day));
+    let mut all_series = BTreeSet::from_iter(list_series(sale_hours.as_ref(), first_day));
     all_series.extend(
         hit_counts
             .iter()
@@ -157,7 +163,8 @@ pub(crate) fn read_search(store: &Store, first_day: u64) -> Result<TagSearch> {
             .filter_map(|&((day, key), count)| (key == KeyId::HEAD).then_some((day, count)))
             .collect(),
         hit_counts: hit_counts.into_iter().collect(),
-        head: Some(LightState::read(store)?.head),
+        head: Some(LightState::read(store)?.head).filter(|_| sale_hours.is_none()),
+        sale_hours,
         undecided_tags: undecided_tags.into_iter().collect(),
     })
 }

@@ -260,6 +260,9 @@ impl Synchronizer {
             .context
             .read_store(move |store| read_search(store, first_day))
             .await?;
+        if let Some(hours) = &mut search.sale_hours {
+            hours.limit_to_checkpoint(checkpoint.cursor.ledger_time_ms());
+        }
         let hits = TableReader::new(&self.pool, manifest)
             .read_tables(&mut search, &mut checkpoint.groups)
             .await?;

@@ -78,6 +78,13 @@ pub enum NetworkError {
 }
 
 impl Network {
+    /// Returns the number of operators that serve wallets.
+    pub fn count_serving_operators(&self) -> usize {
+        (self.operators.iter())
+            .filter(|operator| !operator.urls.is_empty())
+            .count()
+    }
+
     /// Parses and validates a network file.
     pub fn from_toml(text: &str) -> Result<Self, NetworkError> {
         #[derive(Deserialize)]

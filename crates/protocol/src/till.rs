@@ -7,10 +7,12 @@ use crate::{
     address::{Address, TextForm},
     chain::ShardId,
     digest::derive_secret,
+    encoding::{deserialize_trailing, serialize_trailing},
     encryption::OutputScanner,
     field::FieldElement,
     keys::{Diversifier, SpendingKey, ViewingKey},
     note::Nullifier,
+    request::TagKey,
 };
 
 /// Rule TILL-2: derives a till's addresses and opens their payments. Only the shop can spend those.
@@ -30,6 +32,19 @@ pub struct TillKey {
     pub start_timestamp_ms: u64,
     /// The shop publishes it to retire the till.
     pub retirement_nullifier: Nullifier,
+    /// `None` if the till's invoices have no tag key, so that only a scan finds their payments.
+    #[borsh(
+        serialize_with = "serialize_trailing",
+        deserialize_with = "deserialize_trailing"
+    )]
+    pub tag_scheme: Option<TagScheme>,
+}
+
+/// How a till derives the tag keys of its invoices.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum TagScheme {
+    /// Rule TILL-6.
+    HourlySeries,
 }
 
 crate::impl_redacted_debug!(TillSecret, TillKey);
@@ -74,6 +89,14 @@ impl TillSecret {
                 .viewing_key()
                 .derive_address(shard, diversifier)
         }
+    }
+
+    /// Rule TILL-6: returns the tag key of the output that shows the till its retirement.
+    pub fn derive_retirement_tag_key(&self) -> TagKey {
+        TagKey(*derive_secret(
+            "shardnote 4 till retirement tag key",
+            &[&self.seed],
+        ))
     }
 
     /// Returns the scanner that opens the payments to the till's addresses.

@@ -10,6 +10,7 @@ use shardnote_protocol::{
     address::{Address, ClearAddress},
     chain::ShardId,
     committee_tracker::CommitteeTracker,
+    encryption::OutputScanner,
     genesis::Genesis,
     keys::{Diversifier, ViewingKey, WalletKind, WalletProfile},
     signature::PublicKey,
@@ -48,6 +49,19 @@ impl Account {
     pub fn is_light(&self) -> bool {
         self.profile
             .is_some_and(|profile| profile.kind == WalletKind::Light)
+    }
+
+    /// Tells whether this is a light wallet, or a till whose invoices have tag keys.
+    pub fn reads_by_tags(&self) -> bool {
+        self.is_light() || (self.till_key.as_ref()).is_some_and(|key| key.tag_scheme.is_some())
+    }
+
+    /// Returns the scanner that opens the payments to the wallet's own addresses.
+    pub fn create_scanner(&self) -> OutputScanner {
+        match &self.till_key {
+            Some(key) => key.secret.create_scanner(),
+            None => OutputScanner::new(&self.viewing_key),
+        }
     }
 
     /// Tells whether `shard`, on which the keys own a note, is the home shard, and records it if not.

@@ -42,6 +42,11 @@ pub trait Backend: MaybeSendSync {
         self.sync()
     }
 
+    /// Like [`Self::sync_before_spend`], for a request whose id another copy may have used.
+    fn sync_before_request(&self) -> BoxFuture<'_, Result<SyncState>> {
+        self.sync_before_spend()
+    }
+
     /// Reads the days that have ended, or more. It is a light wallet's daily background sync.
     fn sync_closed_days(&self) -> BoxFuture<'_, Result<SyncState>> {
         self.sync()

@@ -44,12 +44,12 @@ pub(crate) fn set_expiries(
         Lifetime::Absolute { expires_at_ms } => expires_at_ms,
     };
     request.ledger_expiry_ms = store.derive_ledger_expiry_ms(lifetime, expires_at_ms)?;
-    if is_light_invoice {
-        if expires_at_ms.saturating_sub(now_ms) > MAX_LIGHT_LIFETIME_MS {
-            return Err(WalletError::InvoiceLifetime {
-                max_day_count: MAX_INVOICE_DAY_COUNT,
-            });
-        }
+    if is_light_invoice && expires_at_ms.saturating_sub(now_ms) > MAX_LIGHT_LIFETIME_MS {
+        return Err(WalletError::InvoiceLifetime {
+            max_day_count: MAX_INVOICE_DAY_COUNT,
+        });
+    }
+    if store.account.reads_by_tags() && request.kind == RequestKind::Invoice {
         // Devices look up no invoice that expires later. After a stall, its date can be later.
         let max_expiry_ms = store.read_ledger_time_ms()? + MAX_LIGHT_LIFETIME_MS;
         let expiry_ms = (request.ledger_expiry_ms.as_mut()).unwrap_or(&mut expires_at_ms);

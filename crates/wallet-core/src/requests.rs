@@ -149,7 +149,7 @@ async fn sync_before_request(
     if origin == IdOrigin::NewSale || (!is_stored && terms.kind == RequestKind::Standing) {
         return Ok(false);
     }
-    let is_stale = match backend.sync_before_spend().await {
+    let is_stale = match backend.sync_before_request().await {
         Err(error) if is_stored && error.is_gateway_failure() => return Ok(true),
         state => state?.is_stale,
     };

@@ -7,13 +7,13 @@ use shardnote_protocol::{
     builder::PlannedOutput,
     encryption::OutputRole,
     text::Memo,
-    till::{TillKey, TillSecret},
+    till::{TagScheme, TillKey, TillSecret},
 };
 
 use crate::{
     error::{Result, WalletError},
     plan::{Job, Operation, PaymentRequest, Step, plan_request},
-    scan::{TillLock, plan_till_change},
+    scan::{TillLock, derive_name_diversifier, plan_till_change},
     spend::{ConflictCounter, Payer, PaymentOptions, wait_until_saved},
     store::Till,
 };
@@ -28,6 +28,8 @@ pub struct TillEntry {
     pub name: String,
     pub added_at_ms: u64,
     pub retired_at_ms: Option<u64>,
+    /// Whether its invoices have tag keys, so that it need not scan.
+    pub reads_by_tags: bool,
 }
 
 shardnote_protocol::impl_redacted_debug!(TillEntry);
@@ -39,6 +41,7 @@ impl From<&Till> for TillEntry {
             name: till.name.to_string(),
             added_at_ms: till.added_at_ms,
             retired_at_ms: till.retirement.map(|retirement| retirement.retired_at_ms),
+            reads_by_tags: till.tag_scheme().is_some(),
         }
     }
 }
@@ -64,26 +67,42 @@ impl Tills<'_> {
             .collect())
     }
 
-    /// Adds the till `name` for one fee, unless it is in service, and returns its key.
+    /// Adds the till `name` for one fee, unless it is in service, and returns its key. A new till reads
+    /// by tags if the network has enough operators for private queries.
     pub async fn add_till(
         &self,
         name: &Memo,
         options: &PaymentOptions,
     ) -> Result<(TillEntry, TillKey)> {
+        let tag_scheme = self
+            .0
+            .has_query_operators
+            .then_some(TagScheme::HourlySeries);
+        self.add_till_with_scheme(name, tag_scheme, options).await
+    }
+
+    /// Like [`Self::add_till`]. Without `tag_scheme`, a new till scans.
+    pub async fn add_till_with_scheme(
+        &self,
+        name: &Memo,
+        tag_scheme: Option<TagScheme>,
+        options: &PaymentOptions,
+    ) -> Result<(TillEntry, TillKey)> {
         let till = self
-            .spend_lock(name, options, |tills, name| {
+            .spend_lock(name, tag_scheme, options, |tills, name| {
                 let is_in_service =
                     find_newest_till(tills, name).is_ok_and(|till| till.retirement.is_none());
                 Ok((!is_in_service).then_some(TillLock::Addition(tills.len() as u32)))
             })
             .await?;
         let account = &self.0.context.account;
-        let added_ms = till.added_ledger_time_ms.unwrap_or(till.added_at_ms);
+        let added_ms = (till.addition).map_or(till.added_at_ms, |addition| addition.ledger_time_ms);
         let key = TillKey {
             shard: account.shard,
             secret: TillSecret::derive(&account.viewing_key, till.index),
             start_timestamp_ms: added_ms - added_ms % START_PRECISION_MS,
             retirement_nullifier: till.retirement_nullifier,
+            tag_scheme: till.tag_scheme(),
         };
         Ok(((&till).into(), key))
     }
@@ -91,7 +110,7 @@ impl Tills<'_> {
     /// Retires the till `name` for one fee, unless it is retired.
     pub async fn retire_till(&self, name: &Memo, options: &PaymentOptions) -> Result<TillEntry> {
         let till = self
-            .spend_lock(name, options, |tills, name| {
+            .spend_lock(name, None, options, |tills, name| {
                 let till = find_newest_till(tills, name)?;
                 Ok(till
                     .retirement
@@ -144,6 +163,7 @@ impl Tills<'_> {
     async fn spend_lock(
         &self,
         name: &Memo,
+        tag_scheme: Option<TagScheme>,
         options: &PaymentOptions,
         select_lock: fn(&[Till], &Memo) -> Result<Option<TillLock>>,
     ) -> Result<Till> {
@@ -158,21 +178,27 @@ impl Tills<'_> {
         payer.backend.sync_before_spend().await?;
         let (memo, allow_delay) = (name.clone(), options.allow_delay);
         let job: Job = Arc::new(move |store| {
-            let Some(lock) = select_lock(&store.list_tills()?, &memo)? else {
+            let (account, tills) = (store.account, store.list_tills()?);
+            let Some(lock) = select_lock(&tills, &memo)? else {
                 // Another copy may have changed the till since a stale wallet's newest block.
                 if !allow_delay {
                     store.check_current()?;
                 }
                 return Ok(Step::Skip);
             };
+            // Rule TILL-6: a till that reads by tags sees no nullifier.
+            let tag_key = match lock {
+                TillLock::Retirement(index) => (tills[index as usize].tag_scheme()).map(|_| {
+                    TillSecret::derive(&account.viewing_key, index).derive_retirement_tag_key()
+                }),
+                TillLock::Addition(_) => None,
+            };
+            let address = account.derive_address(derive_name_diversifier(account, tag_scheme));
             // The value makes the transaction spend a note even if the network has no fee.
             let output = PlannedOutput {
                 memo: memo.clone(),
-                ..PlannedOutput::new(
-                    store.account.derive_default_address(),
-                    1,
-                    OutputRole::Change,
-                )
+                tag_key,
+                ..PlannedOutput::new(address, 1, OutputRole::Change)
             };
             let request = PaymentRequest::new(Operation::Private(vec![output]));
             plan_request(store, request, allow_delay, |due| {

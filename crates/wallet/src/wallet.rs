@@ -48,7 +48,7 @@ pub struct WalletSetup {
     /// Finds only payments to its requests, without scanning; see `docs/light-wallet.md`.
     /// A restore takes the kind from the keys, and fails if this is set for those of a scan wallet.
     pub is_light: bool,
-    /// How this device reads, if the wallet is light.
+    /// How this device reads, if the wallet is light or a till with tag keys.
     pub read_method: ReadMethod,
 }
 
@@ -231,7 +231,7 @@ impl Wallet {
                         network_file.with_file_name(KEY_DIRECTORY_NAME),
                     ],
                 };
-                let backend: Arc<dyn Backend> = if context.account.is_light() {
+                let backend: Arc<dyn Backend> = if context.account.reads_by_tags() {
                     Arc::new(LightBackend::new(&mut unlocked, options.on_sync_progress))
                 } else {
                     Arc::new(ScanBackend::new(context.clone(), options.on_sync_progress))
@@ -268,12 +268,13 @@ impl Wallet {
         if setup.is_light && !is_light {
             return Err(WalletError::NotLight);
         }
-        if is_light && read_method == ReadMethod::Query {
+        let reads_by_tags = new_wallet.account.reads_by_tags();
+        if reads_by_tags && read_method == ReadMethod::Query {
             check_operator_count(&new_wallet.network)?;
         }
         let creation = EXECUTOR.run_blocking(move || {
             let initialize = |store: &Store| {
-                if is_light {
+                if reads_by_tags {
                     initialize_store(store, read_method)?;
                 }
                 let Some(mnemonic) = &new_wallet.mnemonic else {

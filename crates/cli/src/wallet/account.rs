@@ -133,7 +133,7 @@ pub(super) async fn sync_or_read_stored_state(wallet: &Wallet) -> Result<SyncRes
 
 impl SyncArguments {
     pub async fn report_sync(self, wallet: &Wallet) -> Result<Report> {
-        if self.is_background && wallet.is_light() {
+        if self.is_background && wallet.reads_by_tags() {
             let sync = SyncResult::read(wallet, wallet.sync_closed_days().await?).await?;
             return Ok(Report::new(json!(sync), "Synced the days that have ended."));
         }

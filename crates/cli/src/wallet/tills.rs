@@ -12,7 +12,7 @@ use super::{account::sync_wallet, progress::ProgressPrinter};
 #[derive(Subcommand)]
 pub(super) enum TillAction {
     /// Add a till for one fee and print its key, for `import-till-key`; repeating it prints the same key
-    Add(NameArgument),
+    Add(AddArguments),
     /// Stop a till from issuing invoices, for one fee; its earlier invoices still pay the shop
     Retire(NameArgument),
     /// Sync and list the tills
@@ -27,6 +27,15 @@ pub(super) struct NameArgument {
     name: Memo,
 }
 
+#[derive(Args)]
+pub(super) struct AddArguments {
+    #[command(flatten)]
+    till: NameArgument,
+    /// Make a new till scan the whole ledger through any one gateway, instead of reading by tags
+    #[arg(long = "scan")]
+    reads_by_scanning: bool,
+}
+
 impl TillAction {
     pub async fn run_action(self, wallet: &Wallet) -> Result<Report> {
         let options = PaymentOptions {
@@ -34,8 +43,12 @@ impl TillAction {
             ..PaymentOptions::default()
         };
         match self {
-            Self::Add(NameArgument { name }) => {
-                let (entry, key) = wallet.tills().add_till(&name, &options).await?;
+            Self::Add(arguments) => {
+                let (tills, name) = (wallet.tills(), &arguments.till.name);
+                let (entry, key) = match arguments.reads_by_scanning {
+                    true => tills.add_till_with_scheme(name, None, &options).await?,
+                    false => tills.add_till(name, &options).await?,
+                };
                 print_progress(
                     "Note: this key shows the till's own sales and nothing else. Give it to one till only.",
                 );

@@ -24,6 +24,7 @@ use shardnote_protocol::{
     operator::OperatorKey,
     request::{PaymentUri, RequestKind, TAG_PERIOD_MS, TagKey, get_tag_period},
     testing::TestNetwork,
+    till::TillKey,
     transaction::{ProofBytes, Shape, Transaction},
 };
 use shardnote_wallet::MemoryStorage;
@@ -476,7 +477,7 @@ impl World {
         let storage = MemoryStorage::new().unwrap();
         assert!(
             new_wallet
-                .write_to(&storage, |store| match store.account.is_light() {
+                .write_to(&storage, |store| match store.account.reads_by_tags() {
                     true => initialize_store(store, method),
                     false => Ok(()),
                 })
@@ -496,7 +497,7 @@ impl World {
         platform: Platform,
     ) -> Device {
         let mut unlocked = UnlockedWallet::open(storage.clone(), "", platform, |_| None).unwrap();
-        let backend: Arc<dyn Backend> = match unlocked.context.account.is_light() {
+        let backend: Arc<dyn Backend> = match unlocked.context.account.reads_by_tags() {
             true => Arc::new(LightBackend::new(&mut unlocked, None)),
             false => Arc::new(ScanBackend::new(unlocked.context.clone(), None)),
         };
@@ -649,6 +650,12 @@ impl Device {
     /// Returns a device that has only the mnemonic, and has not synced.
     pub async fn restore_mnemonic(&self, method: ReadMethod) -> Self {
         (self.world.restore_mnemonic(self.mnemonic.clone(), method)).await
+    }
+
+    /// Returns a till of this shop that has only `key`, and has not synced.
+    pub async fn import_till_key(&self, key: &TillKey, method: ReadMethod) -> Self {
+        let (keys, mnemonic) = (KeySource::Till(key.clone()), Some(self.mnemonic.clone()));
+        self.world.create_device(keys, method, mnemonic).await
     }
 
     pub async fn import_viewing_key(&self) -> Self {

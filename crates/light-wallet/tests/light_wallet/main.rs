@@ -25,4 +25,5 @@ mod records;
 mod revisions;
 mod spending;
 mod staleness;
+mod tills;
 mod waiting;

@@ -427,6 +427,7 @@ async fn verify_restore_height(
         secret: TillSecret::derive(shop.viewing_key(), 0),
         start_timestamp_ms: first_day * TAG_PERIOD_MS,
         retirement_nullifier: Nullifier(1u64.into()),
+        tag_scheme: None,
     };
     let mnemonic = KeySource::Mnemonic {
         mnemonic,

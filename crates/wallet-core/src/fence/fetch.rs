@@ -29,7 +29,7 @@ pub(super) async fn fetch_fence(context: &Context) -> Option<VerifiedFence> {
 pub(crate) async fn fetch_fenced_header(context: &Context) -> Option<Header> {
     let (clock, gateways) = (&context.clock, context.gateways.list_by_preference());
     let next_delay = context.get_epoch_duration(1) / 4;
-    let mut delay = match context.account.is_light() {
+    let mut delay = match context.account.reads_by_tags() {
         true => context.get_epoch_duration(LIGHT_FAILOVER_EPOCH_COUNT),
         false => next_delay,
     };

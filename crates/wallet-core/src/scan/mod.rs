@@ -21,7 +21,7 @@ use shardnote_protocol::{
 };
 use tokio::sync::Mutex;
 
-pub(crate) use self::{locks::TillLock, planner::plan_till_change};
+pub(crate) use self::{locks::TillLock, planner::plan_till_change, tills::derive_name_diversifier};
 
 use self::{planner::Planner, submit::Submitter, sync::SyncTimes};
 use crate::{

@@ -3,16 +3,17 @@
 use shardnote_protocol::{
     compact::CompactBlock,
     encryption::{CompactOutput, OpenedNote, OutputScanner},
+    keys::Diversifier,
     note::Nullifier,
     text::Memo,
-    till::TillSecret,
+    till::{TagScheme, TillSecret},
     transaction::Effects,
 };
 
 use super::locks::{Lock, TillLock};
 use crate::{
     account::Account,
-    store::{Retirement, Till},
+    store::{Addition, Retirement, Till},
 };
 
 /// The tills of a shop at some block. Observing that block or an earlier one changes nothing.
@@ -43,9 +44,10 @@ impl TillTracker {
         for effects in &block.transactions {
             if effects.nullifiers.contains(&self.next_addition) {
                 let index = self.tills.len() as u32;
+                let (name, tag_scheme) = decode_addition(account, effects);
                 let till = Till {
                     index,
-                    name: decode_name(account, effects),
+                    name,
                     owner: TillSecret::derive(&account.viewing_key, index).owner,
                     retirement_nullifier: Lock::derive_for_till(
                         account,
@@ -55,7 +57,10 @@ impl TillTracker {
                     added_height: block.header.height,
                     added_at_ms: timestamp_ms,
                     retirement: None,
-                    added_ledger_time_ms: block.header.ledger_time_ms(),
+                    addition: (block.header.ledger_time_ms()).map(|ledger_time_ms| Addition {
+                        ledger_time_ms,
+                        tag_scheme,
+                    }),
                 };
                 self.next_addition =
                     Lock::derive_for_till(account, TillLock::Addition(index + 1)).nullifier;
@@ -78,16 +83,27 @@ impl TillTracker {
     }
 }
 
-/// Returns the memo of the one output of `effects` that has one.
-fn decode_name(account: &Account, effects: &Effects) -> Memo {
-    let sent_notes = effects
-        .outputs
-        .iter()
-        .filter_map(|output| output.open_as_payer(&account.viewing_key));
-    let mut memos = sent_notes.map(|sent| sent.opened.memo.clone());
-    memos
-        .find(|memo| *memo != Memo::default())
-        .unwrap_or_default()
+/// Returns the diversifier of the shop's output that names a till with `tag_scheme`.
+pub(crate) fn derive_name_diversifier(
+    account: &Account,
+    tag_scheme: Option<TagScheme>,
+) -> Diversifier {
+    account.viewing_key.derive_diversifier(match tag_scheme {
+        None => 0,
+        Some(TagScheme::HourlySeries) => 1,
+    })
+}
+
+/// Returns the till's name and its tag scheme, from the one output of `effects` that has a memo.
+fn decode_addition(account: &Account, effects: &Effects) -> (Memo, Option<TagScheme>) {
+    let mut sent_notes =
+        (effects.outputs.iter()).filter_map(|output| output.open_as_payer(&account.viewing_key));
+    let Some(sent) = sent_notes.find(|sent| sent.opened.memo != Memo::default()) else {
+        return Default::default();
+    };
+    let tag_scheme = Some(TagScheme::HourlySeries);
+    let has_tags = sent.opened.diversifier == derive_name_diversifier(account, tag_scheme);
+    (sent.opened.memo.clone(), tag_scheme.filter(|_| has_tags))
 }
 
 impl Scanners {
@@ -95,10 +111,7 @@ impl Scanners {
         let create_scanner =
             |till: &Till| TillSecret::derive(&account.viewing_key, till.index).create_scanner();
         Self {
-            own: match &account.till_key {
-                Some(key) => key.secret.create_scanner(),
-                None => OutputScanner::new(&account.viewing_key),
-            },
+            own: account.create_scanner(),
             tills: tills
                 .iter()
                 .map(|till| (till.index, create_scanner(till)))

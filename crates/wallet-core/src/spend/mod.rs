@@ -54,6 +54,8 @@ pub(crate) struct Payer {
     /// `None` in a view-only wallet.
     pub spending_key: Option<SpendingKey>,
     pub active_ids: ActiveIds,
+    /// Whether the network file lists enough operators for private queries.
+    pub has_query_operators: bool,
 }
 
 /// Counts the consecutive rounds in which no transaction was saved.

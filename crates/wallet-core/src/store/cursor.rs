@@ -205,7 +205,7 @@ impl Store<'_> {
 
     /// Tells whether a light wallet lacks its first complete sync, so that it may hold spent notes.
     pub fn is_restoring(&self) -> Result<bool> {
-        Ok(self.account.is_light() && self.read_synced_block()?.height == 0)
+        Ok(self.account.reads_by_tags() && self.read_synced_block()?.height == 0)
     }
 
     /// Fails while [`Self::is_restoring`].

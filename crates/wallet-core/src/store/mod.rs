@@ -38,7 +38,7 @@ pub use self::{
     reservations::{Reservation, ReservationTerms, Resource},
     schema::{Identity, create_database, has_wallet, insert_wallet, migrate_schema, open_database},
     tags::check_unexpired,
-    tills::{Retirement, Till},
+    tills::{Addition, Retirement, Till},
     wages::{Attempt, PartSelector},
 };
 pub(crate) use self::{

@@ -6,6 +6,7 @@ use shardnote_protocol::{
     field::FieldElement,
     note::Nullifier,
     text::Memo,
+    till::TagScheme,
 };
 
 use super::{Store, sql::Blob};
@@ -22,12 +23,25 @@ pub struct Till {
     pub added_height: u64,
     pub added_at_ms: u64,
     pub retirement: Option<Retirement>,
-    /// The ledger time at `added_height`. `None` below block version 4.
+    /// `None` if the block at `added_height` is below version 4.
     #[borsh(
         serialize_with = "serialize_trailing",
         deserialize_with = "deserialize_trailing"
     )]
-    pub added_ledger_time_ms: Option<u64>,
+    pub addition: Option<Addition>,
+}
+
+/// What a block of version 4 or later shows about the till that it adds.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub struct Addition {
+    pub ledger_time_ms: u64,
+    pub tag_scheme: Option<TagScheme>,
+}
+
+impl Till {
+    pub fn tag_scheme(&self) -> Option<TagScheme> {
+        self.addition?.tag_scheme
+    }
 }
 
 /// The end of a till.

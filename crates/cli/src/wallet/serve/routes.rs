@@ -267,9 +267,9 @@ impl Service {
         has_synced.then_some(()).ok_or_else(error)
     }
 
-    /// Returns `None` in a scan wallet or a till.
+    /// Returns `None` unless the wallet reads by tags.
     fn acquire_sync_permit(&self) -> Result<Option<SemaphorePermit<'_>>, HttpError> {
-        let permit = (self.wallet.is_light()).then(|| self.sync_permits.try_acquire());
+        let permit = (self.wallet.reads_by_tags()).then(|| self.sync_permits.try_acquire());
         permit.transpose().map_err(|_| {
             let message =
                 format!("max_syncing_request_count={MAX_SYNCING_REQUEST_COUNT} is reached");
@@ -534,7 +534,7 @@ async fn get_request(
     let id: PaymentId = id?.parse().map_err(HttpError::from_field("id"))?;
     Ok(Json(json!(
         match service.wallet.get_request(id.clone()).await {
-            Ok(entry) if service.wallet.is_light() => entry,
+            Ok(entry) if service.wallet.reads_by_tags() => entry,
             _ => {
                 let _permit = service.acquire_sync_permit()?;
                 service.wallet.get_request_while_polling(id).await?

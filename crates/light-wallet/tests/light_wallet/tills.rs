@@ -1,0 +1,195 @@
+//! Rule TILL-6: a till finds its sales by their tags, and its shop by scanning.
+
+use std::{sync::Arc, time::Duration};
+
+use shardnote_light_wallet::ReadMethod;
+use shardnote_protocol::{
+    address::TextForm,
+    amount::Amount,
+    keys::WalletKind,
+    request::{PaymentUri, RequestKind},
+    till::TillKey,
+};
+use shardnote_wallet_core::{Outcome, PaymentOptions, RequestTerms};
+
+use crate::harness::*;
+
+const PRICE: u64 = 5;
+const HOUR_MS: u64 = 3_600_000;
+
+async fn start_shop() -> (Arc<World>, Device, TillKey) {
+    let world = World::start().await;
+    // The till's first hour then follows the genesis.
+    world.skip_time(2 * HOUR_MS);
+    let shop = world.create_funded_wallet_of(WalletKind::Scan, 100).await;
+    let (name, options) = ("front".parse().unwrap(), PaymentOptions::default());
+    let (entry, key) = shop.tills().add_till(&name, &options).await.unwrap();
+    assert!(entry.reads_by_tags);
+    let network_id = shop.genesis().id();
+    let key = TillKey::from_text(&key.to_text(network_id), network_id).unwrap();
+    (world, shop, key)
+}
+
+fn build_terms(id: &str, lifetime: Option<Duration>) -> RequestTerms {
+    RequestTerms {
+        id: id.parse().unwrap(),
+        kind: RequestKind::Invoice,
+        amount: Some(Amount(PRICE)),
+        memo: None,
+        lifetime: lifetime.map(Into::into),
+    }
+}
+
+async fn issue_invoice(till: &Device, id: &str, lifetime: Option<Duration>) -> PaymentUri {
+    let entry = till
+        .create_request(build_terms(id, lifetime))
+        .await
+        .unwrap();
+    assert!(!entry.linkable);
+    PaymentUri::parse_payee(&entry.uri, till.genesis().id()).unwrap()
+}
+
+async fn read_outcome(till: &Device, id: &str) -> Outcome {
+    let entry = till.get_request(id.parse().unwrap()).await.unwrap();
+    entry.outcome.unwrap()
+}
+
+#[tokio::test(start_paused = true)]
+async fn till_and_its_restores_find_every_sale_across_hours_and_midnight() {
+    let (world, shop, key) = start_shop().await;
+    let till = shop.import_till_key(&key, ReadMethod::Query).await;
+    let long_invoice = issue_invoice(&till, "long", Some(Duration::from_secs(3 * 86_400))).await;
+    issue_invoice(&till, "abandoned", None).await;
+    let backup = till.copy_database();
+    // These sales exceed one gap. Their hour of expiry is the first of the next day.
+    world.skip_to_midnight(1, -60);
+    for index in 0..40 {
+        let invoice = issue_invoice(&till, &format!("sale-{index}"), None).await;
+        world.save_income([HOME_SHARD, REMOTE_SHARD][index % 2], &invoice, PRICE);
+        world.wait_for_epochs(2).await;
+    }
+    // The till sleeps from this payment until long after its hour.
+    let last_invoice = issue_invoice(&till, "last", None).await;
+    world.pay_request(&last_invoice, PRICE).await;
+    world.skip_time(5 * HOUR_MS);
+    world.pay_request(&long_invoice, PRICE).await;
+
+    till.sync().await.unwrap();
+    for id in ["long", "sale-0", "sale-39", "last"] {
+        assert_eq!(read_outcome(&till, id).await, Outcome::Paid, "{id}");
+    }
+    assert_eq!(read_outcome(&till, "abandoned").await, Outcome::Unpaid);
+    let history = till.read_history().await;
+    assert_eq!(history, vec!["incoming private 5 settled"; 42]);
+    for copy in [
+        backup,
+        shop.import_till_key(&key, ReadMethod::Query).await,
+        shop.import_till_key(&key, ReadMethod::Scan).await,
+    ] {
+        let error = copy
+            .create_request(build_terms("last", None))
+            .await
+            .unwrap_err();
+        assert_eq!(error.code(), "request_id_paid");
+        assert_eq!(copy.read_history().await, history);
+        let entry = copy
+            .recover_request(build_terms("last", None))
+            .await
+            .unwrap();
+        assert_eq!(entry.outcome, Some(Outcome::Paid));
+    }
+    shop.sync().await.unwrap();
+    let balance = 100 - FEE + 42 * PRICE;
+    assert_eq!(shop.get_balance().await.unwrap().private.0, balance);
+}
+
+#[tokio::test(start_paused = true)]
+async fn sales_of_past_hours_do_not_enlarge_a_sync() {
+    let (world, shop, key) = start_shop().await;
+    let till = shop.import_till_key(&key, ReadMethod::Query).await;
+    let measure_sync = async || {
+        world.skip_time(2 * HOUR_MS);
+        world.save_traffic(1);
+        world.wait_for_epochs(2).await;
+        let idle_till = till.copy_database();
+        idle_till.sync().await.unwrap();
+        world.take_calls();
+        idle_till.sync().await.unwrap();
+        world
+            .take_calls()
+            .iter()
+            .filter(|call| call.method == "Query")
+            .count()
+    };
+    let idle_query_count = measure_sync().await;
+    for index in 0..60 {
+        let invoice = issue_invoice(&till, &format!("sale-{index}"), None).await;
+        world.pay_request(&invoice, PRICE).await;
+    }
+    assert_eq!(measure_sync().await, idle_query_count);
+}
+
+#[tokio::test(start_paused = true)]
+async fn polling_till_issues_without_a_request_and_sees_the_payment() {
+    let (world, shop, key) = start_shop().await;
+    let till = shop.import_till_key(&key, ReadMethod::Query).await;
+    let _polling = till.begin_polling();
+    till.poll_chain().await.unwrap();
+    world.take_calls();
+    let invoice = issue_invoice(&till, "tea", None).await;
+    assert_eq!(world.take_calls(), []);
+    world.save_income(REMOTE_SHARD, &invoice, PRICE);
+    let polls = async {
+        while read_outcome(&till, "tea").await != Outcome::Paid {
+            till.poll_chain().await.unwrap();
+        }
+    };
+    // The next complete sync is later.
+    tokio::time::timeout(10 * EPOCH, polls).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn retired_till_issues_nothing_and_its_open_invoice_is_still_paid() {
+    let (world, shop, key) = start_shop().await;
+    let till = shop.import_till_key(&key, ReadMethod::Query).await;
+    let invoice = issue_invoice(&till, "tea", None).await;
+    let (name, options) = ("front".parse().unwrap(), PaymentOptions::default());
+    shop.tills().retire_till(&name, &options).await.unwrap();
+    let error = till
+        .create_new_sale(build_terms("cake", None))
+        .await
+        .unwrap_err();
+    assert_eq!(error.code(), "till_retired");
+    world.pay_request(&invoice, PRICE).await;
+    let restored = shop.import_till_key(&key, ReadMethod::Query).await;
+    let error = restored
+        .create_new_sale(build_terms("cake", None))
+        .await
+        .unwrap_err();
+    assert_eq!(error.code(), "till_retired");
+    assert_eq!(
+        restored.read_history().await,
+        ["incoming private 5 settled"]
+    );
+}
+
+/// A key with another scheme would miss the payments of the till's earlier invoices.
+#[tokio::test(start_paused = true)]
+async fn every_copy_of_the_shop_prints_the_key_with_which_a_till_was_added() {
+    let (_world, shop, tag_key) = start_shop().await;
+    let options = PaymentOptions::default();
+    let [front, back] = ["front", "back"].map(|name| name.parse().unwrap());
+    let addition = shop
+        .tills()
+        .add_till_with_scheme(&back, None, &options)
+        .await;
+    let (_, scan_key) = addition.unwrap();
+    assert_eq!(scan_key.tag_scheme, None);
+    let restored = shop.restore_mnemonic(ReadMethod::Query).await;
+    let tills = restored.tills();
+    assert_eq!(tills.add_till(&back, &options).await.unwrap().1, scan_key);
+    let repetition = tills.add_till_with_scheme(&front, None, &options).await;
+    assert_eq!(repetition.unwrap().1, tag_key);
+    let till = shop.import_till_key(&scan_key, ReadMethod::Query).await;
+    assert_eq!(issue_invoice(&till, "tea", None).await.tag_key, None);
+}
