@@ -66,3 +66,28 @@ impl SaleHours {
             .collect()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn running_till_looks_up_only_the_hours_with_possible_payments() {
+        let timing = Timing::from_epoch_ms(1000);
+        // The minute of the last sync and of the checkpoint, the day, and the expected hours.
+        for (synced_minute, checkpoint_minute, day, expected_hours) in [
+            (630, 631, 0, 10..=10),
+            (601, 602, 0, 9..=10),
+            (651, 652, 0, 10..=11),
+            (1435, 1436, 0, 23..=24),
+            (0, 5000, 1, 24..=48),
+        ] {
+            let mut hours = SaleHours::new(&timing, synced_minute * 60_000);
+            hours.limit_to_checkpoint(checkpoint_minute * 60_000);
+            let mut series = hours.list_series(day);
+            series.retain(|series| matches!(series, Series::Sale { .. }));
+            let expected_series = Vec::from_iter(expected_hours.map(|hour| Series::Sale { hour }));
+            assert_eq!(series, expected_series, "synced_minute={synced_minute}");
+        }
+    }
+}

@@ -104,32 +104,6 @@ async fn till_and_its_restores_find_every_sale_across_hours_and_midnight() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn sales_of_past_hours_do_not_enlarge_a_sync() {
-    let (world, shop, key) = start_shop().await;
-    let till = shop.import_till_key(&key, ReadMethod::Query).await;
-    let measure_sync = async || {
-        world.skip_time(2 * HOUR_MS);
-        world.save_traffic(1);
-        world.wait_for_epochs(2).await;
-        let idle_till = till.copy_database();
-        idle_till.sync().await.unwrap();
-        world.take_calls();
-        idle_till.sync().await.unwrap();
-        world
-            .take_calls()
-            .iter()
-            .filter(|call| call.method == "Query")
-            .count()
-    };
-    let idle_query_count = measure_sync().await;
-    for index in 0..60 {
-        let invoice = issue_invoice(&till, &format!("sale-{index}"), None).await;
-        world.pay_request(&invoice, PRICE).await;
-    }
-    assert_eq!(measure_sync().await, idle_query_count);
-}
-
-#[tokio::test(start_paused = true)]
 async fn polling_till_issues_without_a_request_and_sees_the_payment() {
     let (world, shop, key) = start_shop().await;
     let till = shop.import_till_key(&key, ReadMethod::Query).await;
