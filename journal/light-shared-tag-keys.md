@@ -23,7 +23,7 @@ day without payments. So once more requests are unpaid than that number, two hol
 | Option | Verdict |
 |---|---|
 | Give a short invoice the next interval's indexes, which devices look up anyway | Built. 64 unpaid invoices in a row have distinct keys instead of 32, without another lookup |
-| A series for each hour | Suits only a till. It would add 800 lookups to a phone's daily sync |
+| A series for each hour | Built for [tills](till-tags.md). It would add 800 lookups to a phone's daily sync |
 | Keys that only the issuing device looks up | Rejected. Other devices and restores would show a wrong balance |
 | 48 standing indexes | Rejected. A sync would show its payments once 16 indexes are used, instead of 48 |
 | Refuse the 17th standing request | Rejected. Standing requests never expire, so a wallet whose 16 were discarded could get no wage until one of them is paid |
