@@ -20,4 +20,5 @@ those do not pay in one transaction, or a transaction is pending. The first requ
 Another device can pay or spend during the confirmation. The early transaction then conflicts, and the wallet syncs and plans again, as for
 any payment. The quote can then lack the fee of a sweep.
 
-The time that this saves after Pay is that of one round trip and the proof. It was not measured by itself.
+On a devnet with real proofs and a busy machine, `send --confirm` submitted 2 to 21 ms after the answer, in 6 runs. Alternating with those,
+`send` submitted 0.9 to 2.0 s after its start, which also includes unlocking the wallet and loading the key.

@@ -36,6 +36,10 @@ one run with three samples of 1.5 s, at `opt-level = 2` on a shared machine. The
 | Paths end at the frontier; statuses are varints; no repeated proof or empty batch node | 551, 587, 666 | 2,512 to 3,195 | 1.1 to 1.5 |
 | Reads from memory run at once, and only a miss takes a blocking thread | 677, 994, 1,012 | 3,374 to 3,858 | 0.9 to 1.3 |
 
+A real `send` on a new devnet of 2 shards exchanged 18.1 to 18.5 kB with its gateway before, and 8.5 to 9.2 kB after, in 6 payments each.
+That is the TCP payload without TLS. At 64 shards the two statuses add about 2.5 kB, and the trees of a year at the peak with a
+day-old cursor about 7 kB (derived). With TLS, that case is close to the budget of 25 kB, and has not been measured.
+
 | Option | Verdict |
 |---|---|
 | Cache each checkpoint's edge and encoded statuses | Not built. Shorter paths remove the hashes instead, also in the wallet, and save bytes |
