@@ -1,6 +1,6 @@
 # Leaderless zone signatures
 
-No node implements this design.
+No node implements this design. [zone-outputs.md](zone-outputs.md) compares it with zone blocks, and has the remaining steps.
 
 ## Design
 

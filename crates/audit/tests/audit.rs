@@ -18,7 +18,7 @@ use shardnote_audit::{
 use shardnote_ledger::{LedgerError, create_checkpoint, testing::TestLedger};
 use shardnote_proof::testing::TestKeys;
 use shardnote_protocol::{
-    block::{Block, Body},
+    block::{Block, Body, ShardReport},
     builder::{ClearLeg, TransactionPlan, build_clear_transfer},
     certificate::Segment,
     chain::{ChainId, ShardId, ZoneId},
@@ -285,7 +285,7 @@ fn finds_a_double_spend() {
 #[test]
 fn finds_each_tampered_field_of_a_certified_block() {
     type Tamper = fn(&mut Block);
-    let rows: [(ChainId, &str, Tamper); 7] = [
+    let rows: [(ChainId, &str, Tamper); 6] = [
         (CHAIN, "BLOCK-1", |block| {
             get_shard_summary(block).clear_total += 1
         }),
@@ -303,12 +303,6 @@ fn finds_each_tampered_field_of_a_certified_block() {
                 .certificate
                 .signatures
                 .pop();
-        }),
-        (ZONE, "REPORT-3", |block| {
-            let Body::Zone(reports) = &mut block.body else {
-                unreachable!()
-            };
-            Arc::make_mut(&mut reports[1]).outputs.swap(0, 1);
         }),
         (ChainId::Root, "BLOCK-1", |block| {
             let Body::Root(body) = &mut block.body else {
@@ -337,6 +331,38 @@ fn finds_each_tampered_field_of_a_certified_block() {
         block.header.body_digest = block.body.compute_digest();
         assert_violation(&audit_ledger(&ledger), chain, rule);
     }
+}
+
+/// Rules REPORT-3 and REPORT-4. The zone's certificate covers a report's header, which commits to its
+/// outputs. So wrong outputs are a fault of the source, and a wrong tree root is one of the committee.
+#[test]
+fn passes_no_zone_block_with_wrong_or_missing_outputs() {
+    let audit_tampered = |tamper: fn(&mut ShardReport)| {
+        let mut ledger = create_settled_ledger();
+        let block = (ledger.chains.get_mut(&ZONE).unwrap().blocks.last_mut()).unwrap();
+        let Body::Zone(reports) = &mut block.body else {
+            unreachable!()
+        };
+        let report = Arc::make_mut(&mut reports[1]);
+        tamper(report);
+        report.proof = ledger.network.certify_header(&report.proof.header);
+        block.header.body_digest = block.body.compute_digest();
+        audit_ledger(&ledger)
+    };
+    let changes: [fn(&mut ShardReport); 2] = [
+        |report| report.outputs.swap(0, 1),
+        |report| report.outputs.clear(),
+    ];
+    for report in changes.map(audit_tampered) {
+        let stale_chains = Vec::from_iter(report.stale_chains.iter().map(|stale| stale.chain));
+        assert_eq!((report.is_ok(), stale_chains), (false, vec![ZONE]));
+    }
+    let report = audit_tampered(|report| {
+        if let Summary::Shard(summary) = &mut report.proof.header.summary {
+            summary.batch.as_mut().unwrap().root = 1u64.into();
+        }
+    });
+    assert_violation(&report, ZONE, "REPORT-4");
 }
 
 /// Each chain is valid alone, but one of them is from another branch than the rest.
@@ -745,7 +771,9 @@ fn an_idle_block_with_an_invalid_certificate_inside_stays_whole() {
         let block = get_last_block(&mut ledger, chain);
         let proof = match &mut block.body {
             Body::Shard(body) => Arc::make_mut(body.mint.as_mut().unwrap()),
-            Body::Zone(reports) => &mut Arc::make_mut(&mut reports[0]).proof,
+            Body::Zone(reports) | Body::LegacyZone(reports) => {
+                &mut Arc::make_mut(&mut reports[0]).proof
+            }
             Body::Root(body) => Arc::make_mut(&mut body.reports[0]),
             Body::Pruned(_) => unreachable!(),
         };

@@ -259,7 +259,9 @@ impl ArchiveReader {
         };
         let heights = 1..self.archive.get_state(zone).height() + 1;
         let zone_height = find_first_height(heights, has_batch).ok()?;
-        let Body::Zone(reports) = history.read_block(zone_height)?.body else {
+        let (Body::Zone(reports) | Body::LegacyZone(reports)) =
+            history.read_block(zone_height)?.body
+        else {
             return None;
         };
         let source = (ChainId::Shard(shard), batch.height);

@@ -304,10 +304,9 @@ fn list_node_targets(fixture: &'static Fixture) -> Vec<Target> {
         encode(&(request, 7u8, 5u64)),
         encode(&(2u8, ChainId::Root, 2u8, changes)),
     ];
-    let blocks = fixture
-        .blocks
-        .iter()
-        .map(|block| commonware_codec::Encode::encode(&encode(block)).to_vec());
+    let blocks = fixture.blocks.iter().map(|block| {
+        commonware_codec::Encode::encode(&encode(&block.clone().detach_outputs())).to_vec()
+    });
     let digest = fixture.blocks[2].header.parent;
     // An abbreviated block and a request.
     let blocks = blocks.chain([

@@ -2,6 +2,7 @@
 
 mod backfill;
 mod damage;
+mod journal;
 mod migration;
 mod pruning;
 mod storage;

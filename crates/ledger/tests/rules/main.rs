@@ -12,6 +12,7 @@ mod restart_model;
 mod settlement;
 mod shard;
 mod versions;
+mod zone_blocks;
 mod zone_signature_model;
 
 use std::sync::Arc;

@@ -90,6 +90,7 @@ impl Fixture {
             metrics: crate::stage_metrics::StepMetrics::register(&self.context),
             staging_directory: std::env::temp_dir(),
             gateways: Vec::new(),
+            batches: Arc::default(),
             membership: Arc::new(membership.unwrap()),
             committees: Arc::new(CommitteeTracker::new(network.genesis.clone(), &[])),
             timing: Timing::new(1000),
