@@ -34,9 +34,11 @@ with the view timeouts of release 0.3.0. "Slow seat" means 7 voters, of which on
 | Condition | Before | Tree on arrival | Detached blocks |
 |---|---|---|---|
 | Healthy, 15,300/s | 66, 116 | 63, 112 | 65, 111 |
-| Slow seat, 15,300/s | 726, 1,533; 848, 2,048; 858, 1,902 | 151, 488; 163, 645; 194, 1,010 | 98, 371; 102, 312; 282, 960 |
-| Slow seat, 25,000/s | Seals 18,700/s; 13,600/s | 387, 1,501; 2,079, 2,794 | 136, 436; 162, 481 |
+| Slow seat, 15,300/s | 726, 1,533; 848, 2,048; 858, 1,902; 1,751, 2,976 | 151, 488; 163, 645; 194, 1,010; 411, 1,530 | 98, 371; 102, 312; 282, 960; 158, 663 |
+| Slow seat, 25,000/s | Seals only 18,700/s; 13,600/s; 10,400/s | 387, 1,501; 2,079, 2,794; 939, 1,923 | 136, 436; 162, 481; 148, 453 |
 | Cores of a node, healthy at 15,300/s | 0.51 | 0.54 | 0.58 |
+
+The first two columns are the commits f9ee68e and 242ee86. The third is 2b80509 on a slightly later base, which precedes the fix under "What failed".
 
 A healthy zone gains nothing on this machine, which was a wrong guess: with IFMA and without network delay, its views already fitted the block
 interval. The CPU did not fall either. Poseidon is about 15% of it, Ed25519 about as much, and no other function exceeds 6%.
@@ -51,13 +53,13 @@ With pauses of 180 of every 210 ms it made 3.5 seals/s, and fell behind at 96,00
 
 ## Blocks or signatures
 
-The branch `zone-signature-experiment` runs production zone and root nodes in simulated time, below 8 mock shards at 2,500 transfers/s. Sites
+The commit a05950a, on the branch `zone-signature-experiment`, runs production zone and root nodes in simulated time, below 8 mock shards at 2,500 transfers/s. Sites
 are 10 ms apart, a zone's sync takes 4 ms, and computation is free. Each zone node also sends an unused statement for each synced batch. The figures
-are p50 and p99 in ms from a shard's block until a root node could seal it, in the worst of 2 or 3 seeds. They predate any change of the view timeouts.
+are p50 and p99 in ms from a shard's block until a root node could seal it, in the worst of 3 seeds, with the view timeouts of release 0.3.0.
 
 | Condition | Zone blocks | 7 statements |
 |---|---|---|
-| Healthy | 112, 141 | 28, 30 |
+| Healthy | 113, 141 | 28, 30 |
 | 7 voters | 118, 160 | 28, 30 |
 | 7 voters, one paused for 100 of every 200 ms | 265, 759 | 56, 128 |
 | 1% packet loss, modelled as retransmission delays without a congestion window | 119, 173 | 28, 47 |
