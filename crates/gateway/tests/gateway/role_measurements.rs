@@ -145,17 +145,17 @@ async fn measure_roles() {
         ..network.build_config()
     };
 
-    // 4 cores for serving, 4 for ingest, and the rest for the mock nodes and the payers.
+    // 4 cores for serving, 6 for ingest, and the rest for the mock nodes and the payers.
     let (cores, mut processes) = (list_cores(), Vec::new());
     let serving_counts: &[usize] = if has_all_roles {
         let config = build_config(GatewayRole::All, "all");
-        processes.push(GatewayProcess::spawn(&network, config, &cores[..8]).await);
+        processes.push(GatewayProcess::spawn(&network, config, &cores[..10]).await);
         &[1]
     } else {
         for index in 0..2 {
             let mut config = build_config(GatewayRole::Ingest, &format!("ingest-{index}"));
             config.followed_shards = Some((index * 32..index * 32 + 32).map(ShardId).collect());
-            processes.push(GatewayProcess::spawn(&network, config, &cores[4..8]).await);
+            processes.push(GatewayProcess::spawn(&network, config, &cores[4..10]).await);
         }
         // Each partition is listed twice, so that the feed arrives twice, as from two copies.
         let urls = Vec::from_iter([0, 0, 1, 1].map(|index| processes[index].url.clone()));
@@ -171,7 +171,7 @@ async fn measure_roles() {
     let mut command = std::process::Command::new("taskset");
     command.args([
         "-apc",
-        &cores[8..].join(","),
+        &cores[10..].join(","),
         &std::process::id().to_string(),
     ]);
     assert!(command.output().unwrap().status.success());

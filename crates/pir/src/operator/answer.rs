@@ -112,6 +112,7 @@ impl Tables {
                 }
             }
         }
+        self.evict_excess();
         answers
     }
 

@@ -6,10 +6,7 @@ use std::{
     sync::{Arc, Mutex},
 };
 
-use quick_cache::{
-    DefaultHashBuilder, OptionsBuilder, Weighter,
-    sync::{Cache, DefaultLifecycle},
-};
+use quick_cache::{DefaultHashBuilder, Lifecycle, OptionsBuilder, Weighter, sync::Cache};
 use shardnote_protocol::chain::ShardId;
 
 use super::{
@@ -43,8 +40,29 @@ pub(super) trait CacheValue: Any + Send + Sync {
 #[derive(Clone)]
 struct ByteWeighter;
 
+/// Evicting a value that a reader holds frees no memory, so such a value stays and keeps counting.
+#[derive(Clone)]
+struct KeepHeldValues;
+
+impl Lifecycle<CacheKey, Arc<dyn CacheValue>> for KeepHeldValues {
+    /// The evicted values, which are freed after the cache's lock is released.
+    type RequestState = Vec<Arc<dyn CacheValue>>;
+
+    fn is_pinned(&self, _: &CacheKey, value: &Arc<dyn CacheValue>) -> bool {
+        Arc::strong_count(value) > 1
+    }
+
+    fn begin_request(&self) -> Self::RequestState {
+        Vec::new()
+    }
+
+    fn on_evict(&self, evicted: &mut Self::RequestState, _: CacheKey, value: Arc<dyn CacheValue>) {
+        evicted.push(value);
+    }
+}
+
 pub(super) struct TableCache {
-    entries: Cache<CacheKey, Arc<dyn CacheValue>, ByteWeighter>,
+    entries: Cache<CacheKey, Arc<dyn CacheValue>, ByteWeighter, DefaultHashBuilder, KeepHeldValues>,
     /// The entries that later leaves supersede, least recently used first.
     temporary_keys: Mutex<VecDeque<CacheKey>>,
 }
@@ -96,10 +114,21 @@ impl TableCache {
             .estimated_items_capacity(entry_count as usize)
             .build()
             .expect("both required options are set");
-        let (hasher, lifecycle) = (DefaultHashBuilder::default(), DefaultLifecycle::default());
         Self {
-            entries: Cache::with_options(options, ByteWeighter, hasher, lifecycle),
+            entries: Cache::with_options(
+                options,
+                ByteWeighter,
+                DefaultHashBuilder::default(),
+                KeepHeldValues,
+            ),
             temporary_keys: Mutex::default(),
+        }
+    }
+
+    /// Evicts what exceeds the limit because readers held it.
+    pub fn evict_excess(&self) {
+        if self.entries.weight() > self.entries.capacity() {
+            self.entries.set_capacity(self.entries.capacity());
         }
     }
 
@@ -146,5 +175,49 @@ impl TableCache {
         temporary_keys
             .drain(..excess_count)
             .for_each(|key| self.remove(key));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const VALUE_BYTES: usize = 1 << 20;
+
+    impl CacheValue for u64 {
+        fn count_bytes(&self) -> usize {
+            VALUE_BYTES - ENTRY_OVERHEAD_BYTES
+        }
+    }
+
+    #[test]
+    fn values_that_readers_hold_count_against_the_limit() {
+        let cache = TableCache::new(10 * VALUE_BYTES as u64);
+        let mut values = Vec::new();
+        let mut load_value = |end: u64| {
+            let value = cache
+                .get_or_load(CacheKey::NoteTable { end }, || Ok(end))
+                .unwrap();
+            values.push(Arc::downgrade(&value));
+            (
+                value,
+                values
+                    .iter()
+                    .filter(|value| value.strong_count() > 0)
+                    .count(),
+            )
+        };
+        // The held values are not the first ones, which the cache would keep anyway.
+        (0..20).for_each(|end| drop(load_value(end)));
+        let held_values = Vec::from_iter((20..28).map(|end| load_value(end).0));
+        for end in 28..100 {
+            let (_, live_count) = load_value(end);
+            assert!(live_count <= 10, "live_count={live_count}");
+        }
+        let more_values = Vec::from_iter((100..108).map(|end| load_value(end).0));
+        assert_eq!(cache.byte_count(), 16 * VALUE_BYTES as u64);
+        drop((held_values, more_values));
+        cache.evict_excess();
+        assert_eq!(cache.byte_count(), 10 * VALUE_BYTES as u64);
     }
 }

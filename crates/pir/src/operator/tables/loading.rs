@@ -86,6 +86,11 @@ impl Tables {
         Ok(summary)
     }
 
+    /// Applies the cache's limit to the tables that readers have released.
+    pub(in crate::operator) fn evict_excess(&self) {
+        self.cache.evict_excess();
+    }
+
     pub(in crate::operator) fn is_cached(&self, key: CacheKey) -> bool {
         self.cache.contains(key)
     }
