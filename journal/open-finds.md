@@ -17,7 +17,7 @@ Models that tested or fixed the product found these.
 | A node buffers at most 8 MiB for a client that is no gateway, so `recovery` cannot send it a larger notarized branch | By reading |
 | A zone that loses its acceptance of a shard's record can cite that shard's abandoned blocks, if its signers accept that the shard is `silent` | By reading |
 | A zone resumes on the signature of a stopped root's record. If all three tiers have lost blocks and the signers accept a `silent` shard, the zone can drop a batch or an acceptance that this shard relies on | By reading |
-| With 64 busy shards, the batches of read fences cost a gateway up to 2.1 cores | Once, with mock nodes at optimization level 1 |
+| Read fences of 64 busy shards delay the feed by up to 0.7 s if ingest has no spare core | Once, with mock nodes |
 | No test replaces `copy_that_an_earlier_release_has_synced_pays_a_refunded_invoice`, or covers a recovery with full disks or an outdated network file | By reading |
 | An invoice with `--expires-in` that is issued while its shard's clock is behind becomes `unpaid` later by that error | On real processes |
 | `replay_asks_each_slow_source_once` accepts 2 senders instead of 3. The third is not asked even with equal or newer statuses, for an unknown cause | In simulated time |

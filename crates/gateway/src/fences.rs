@@ -26,8 +26,8 @@ use crate::paying::PaymentReader;
 use crate::upstream::UpstreamPool;
 
 const MIN_BATCH_INTERVAL: Duration = Duration::from_millis(50);
-/// The least time between two batches of any shards. A batch costs about 1.7 core-ms, so this keeps
-/// syncs from taking more than 0.4 cores from the followers, for which every payment waits.
+/// The least time between two batches of any shards. A batch costs 2 to 3 core-ms, so this bounds
+/// what syncs take from the followers, for which every payment waits.
 const MIN_PROCESS_INTERVAL: Duration = Duration::from_millis(4);
 /// The limit of the batches in progress, and of the unanswered calls to each node.
 const MAX_OPEN_BATCH_COUNT: usize = 16;
