@@ -1,5 +1,6 @@
 //! What ingest derives once from each verified block, and sends to all of its operator's processes.
 
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, LazyLock, OnceLock};
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -100,16 +101,17 @@ pub struct Batch {
 }
 
 /// Converts blocks. Its methods may block.
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 pub struct FeedBuilder {
     pub network_id: NetworkId,
     /// Tag recovery takes most of the time, and only an operator needs it.
     pub recovers_tags: bool,
+    pub recovered_tag_count: Arc<AtomicU64>,
 }
 
 impl FeedBuilder {
     /// Converts the blocks of `segment` above `known_height`.
-    pub fn build_contents(self, segment: &Segment<Block>, known_height: u64) -> UpdateContents {
+    pub fn build_contents(&self, segment: &Segment<Block>, known_height: u64) -> UpdateContents {
         let blocks = segment.blocks.iter().enumerate();
         let new_blocks =
             Vec::from_iter(blocks.filter(|(_, block)| block.header.height > known_height));
@@ -125,7 +127,7 @@ impl FeedBuilder {
         }
     }
 
-    pub fn build_block(self, block: &Block, proof: HeaderProof) -> FeedBlock {
+    pub fn build_block(&self, block: &Block, proof: HeaderProof) -> FeedBlock {
         let build_entry = |transaction: &Arc<Transaction>| TransactionEntry {
             fingerprint: compute_fingerprint(&transaction.effects),
             id: transaction.effects.compute_id(&self.network_id),
@@ -142,7 +144,7 @@ impl FeedBuilder {
         }
     }
 
-    fn build_new_batch(self, outputs: Vec<CompactOutput>) -> Batch {
+    fn build_new_batch(&self, outputs: Vec<CompactOutput>) -> Batch {
         if !self.recovers_tags || outputs.len() < 2 * MIN_PARALLEL_OUTPUT_COUNT {
             return self.build_batch(outputs);
         }
@@ -150,12 +152,13 @@ impl FeedBuilder {
     }
 
     /// `outputs` are those of a certified batch.
-    pub fn build_batch(self, outputs: Vec<CompactOutput>) -> Batch {
+    pub fn build_batch(&self, outputs: Vec<CompactOutput>) -> Batch {
         let tagged_outputs = if self.recovers_tags {
             &outputs[..]
         } else {
             &[]
         };
+        (self.recovered_tag_count).fetch_add(tagged_outputs.len() as u64, Ordering::Relaxed);
         Batch {
             lookup_keys: (tagged_outputs
                 .par_iter()

@@ -202,6 +202,7 @@ impl Settings {
             archive,
             builder: FeedBuilder {
                 network_id: *self.network.genesis.id(),
+                recovered_tag_count: Arc::default(),
                 recovers_tags: self.operator_key.is_some()
                     && (config.role == GatewayRole::Ingest || config.has_tables()),
             },

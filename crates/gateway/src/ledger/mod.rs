@@ -188,6 +188,11 @@ impl Ledger {
         }
     }
 
+    fn get_arrival_time(&self, chain: ChainId, height: u64) -> Option<Instant> {
+        let window = self.window.read().expect("no update panics");
+        window.get_arrival_time(chain, height)
+    }
+
     fn get_entry(&self, chain: ChainId, height: u64) -> Option<Entry> {
         let window = self.window.read().expect("no update panics");
         window.get_entry(chain, height).cloned()

@@ -9,14 +9,14 @@ use shardnote_protocol::compact::NetworkStatus;
 use shardnote_protocol::encryption::CompactOutput;
 use shardnote_protocol::settlement::{BatchHeader, Decision};
 use tokio::task::spawn_blocking;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep_until, timeout_at};
 
 use super::Ledger;
 use crate::feed::Batch;
 use crate::queries::{BatchesQuery, OutputsQuery, Query, require_record};
 
-/// A seal whose blocks are missing is tried again after an epoch divided by this.
-const RETRIES_PER_EPOCH: u32 = 8;
+/// A seal waits for its shard blocks for an epoch divided by this, before each query.
+const RETRIES_PER_EPOCH: u32 = 4;
 /// One query returns at most this many outputs, or one batch.
 const MAX_QUERY_OUTPUT_COUNT: u32 = 1 << 14;
 
@@ -34,31 +34,30 @@ impl Ledger {
     /// The ledger must follow every shard.
     pub async fn wait_for_seal(self: &Arc<Self>, epoch: u64) -> Seal {
         self.wait_for_height(ChainId::Root, epoch).await;
+        // A query would recover the tags of a block that is only late a second time, from its zone's copy.
+        let arrival_time = self.get_arrival_time(ChainId::Root, epoch);
+        let mut deadline = arrival_time.map(|time| time + self.epoch() / RETRIES_PER_EPOCH);
         loop {
-            let (ledger, missing_block) = (self.clone(), self.find_awaited_block(epoch));
-            let read = async {
-                if let Ok(Ok(seal)) = spawn_blocking(move || ledger.read_seal(epoch)).await {
-                    return Some(seal);
-                }
-                sleep(self.epoch() / RETRIES_PER_EPOCH).await;
-                None
-            };
-            // A shard block that is only late arrives sooner than the query can fail.
-            let seal = match missing_block {
-                None => read.await,
-                Some((chain, height)) => tokio::select! {
-                    seal = read => seal,
-                    () = self.wait_for_height(chain, height) => None,
-                },
-            };
-            if let Some(seal) = seal {
+            while let Some((deadline, (chain, height))) =
+                deadline.zip(self.find_awaited_block(epoch))
+                && timeout_at(deadline, self.wait_for_height(chain, height))
+                    .await
+                    .is_ok()
+            {}
+            let (ledger, is_awaiting) = (self.clone(), self.find_awaited_block(epoch).is_some());
+            if let Ok(Ok(seal)) = spawn_blocking(move || ledger.read_seal(epoch)).await {
                 return seal;
+            }
+            let retry_time = Instant::now() + self.epoch() / RETRIES_PER_EPOCH;
+            deadline = Some(retry_time);
+            if !is_awaiting {
+                sleep_until(retry_time).await;
             }
         }
     }
 
     /// Returns a shard block that a recent seal decides, and that the ledger has not reached.
-    fn find_awaited_block(&self, epoch: u64) -> Option<(ChainId, u64)> {
+    pub fn find_awaited_block(&self, epoch: u64) -> Option<(ChainId, u64)> {
         let (block, _) = self.get_entry(ChainId::Root, epoch)?;
         self.find_unreached_block(&block.decisions)
     }

@@ -21,8 +21,9 @@ pub(super) type Entry = (Arc<FeedBlock>, Option<Arc<Batch>>);
 
 pub(super) struct BlockWindow {
     max_age: Duration,
-    entries: BTreeMap<(ChainId, u64), Entry>,
-    arrivals: VecDeque<(Instant, (ChainId, u64))>,
+    /// Each with the time of its arrival.
+    entries: BTreeMap<(ChainId, u64), (Instant, Entry)>,
+    arrivals: VecDeque<(ChainId, u64)>,
     byte_count: usize,
 }
 
@@ -37,7 +38,11 @@ impl BlockWindow {
     }
 
     pub fn get_entry(&self, chain: ChainId, height: u64) -> Option<&Entry> {
-        self.entries.get(&(chain, height))
+        Some(&self.entries.get(&(chain, height))?.1)
+    }
+
+    pub fn get_arrival_time(&self, chain: ChainId, height: u64) -> Option<Instant> {
+        Some(self.entries.get(&(chain, height))?.0)
     }
 
     pub fn insert_entry(&mut self, entry: Entry, now: Instant) {
@@ -46,17 +51,15 @@ impl BlockWindow {
             return;
         }
         self.byte_count += estimate_byte_count(&entry);
-        self.entries.insert(key, entry);
-        self.arrivals.push_back((now, key));
-        while let Some(&(arrival_time, key)) = self.arrivals.front()
-            && (self.byte_count > MAX_BYTE_COUNT || now > arrival_time + self.max_age)
+        self.entries.insert(key, (now, entry));
+        self.arrivals.push_back(key);
+        while let Some(key) = self.arrivals.front()
+            && let (arrival_time, entry) = &self.entries[key]
+            && (self.byte_count > MAX_BYTE_COUNT || now > *arrival_time + self.max_age)
         {
+            self.byte_count -= estimate_byte_count(entry);
+            self.entries.remove(key);
             self.arrivals.pop_front();
-            self.byte_count -= self
-                .entries
-                .remove(&key)
-                .as_ref()
-                .map_or(0, estimate_byte_count);
         }
     }
 }

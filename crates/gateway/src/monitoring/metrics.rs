@@ -64,6 +64,7 @@ impl Counters {
         report: &StatusReport,
         tables: Option<TableMetrics>,
         damaged_frame_total: u64,
+        recovered_tag_total: u64,
     ) -> String {
         let mut registry = Registry::with_prefix(PREFIX);
         let build = Info::new(vec![("version", Release::current().to_string())]);
@@ -104,6 +105,11 @@ impl Counters {
                 "read_failures",
                 "Reads that found the archive corrupt or unreadable",
                 damaged_frame_total,
+            ),
+            (
+                "recovered_tags",
+                "Outputs whose lookup key this process recovered",
+                recovered_tag_total,
             ),
             (
                 "decided_batches",

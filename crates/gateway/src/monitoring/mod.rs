@@ -376,6 +376,12 @@ async fn serve_metrics(State(monitor): State<Arc<Monitor>>) -> impl IntoResponse
             &report,
             monitor.table_metrics(),
             damaged_frame_counts.sum(),
+            match monitor.ledger.source() {
+                Source::Archive(reader) => {
+                    reader.builder.recovered_tag_count.load(Ordering::Relaxed)
+                }
+                Source::Ingest(_) => 0,
+            },
         ),
     )
 }

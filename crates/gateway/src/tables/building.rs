@@ -77,8 +77,9 @@ async fn wait_for_epochs(
 ) -> Result<Vec<SealedEpoch>, JoinError> {
     let first_seal = ledger.wait_for_seal(first_epoch).await;
     let root_height = ledger.get_state(ChainId::Root).height();
-    let reads =
-        (first_epoch + 1..=root_height.min(first_epoch + MAX_STEP_EPOCH_COUNT - 1)).map(|epoch| {
+    let reads = (first_epoch + 1..=root_height.min(first_epoch + MAX_STEP_EPOCH_COUNT - 1))
+        .take_while(|&epoch| ledger.find_awaited_block(epoch).is_none())
+        .map(|epoch| {
             let ledger = ledger.clone();
             spawn_blocking(move || ledger.read_seal(epoch))
         });

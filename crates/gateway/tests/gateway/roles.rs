@@ -340,6 +340,44 @@ async fn a_recovery_stops_the_processes_that_hold_an_abandoned_block() {
     }
 }
 
+/// The zone's block also has the outputs. The epoch is so long that the seal waits for the shards' blocks.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_seal_that_arrives_before_its_shard_blocks_recovers_no_tag_twice() {
+    let network = MockNetwork::start_with(2, 1, |parameters| {
+        parameters.timing = Timing::from_epoch_ms(600_000)
+    });
+    let mut operators = OperatorNetwork::create(network).await;
+    operators.start_gateways([0]).await;
+    for shard in [SHARD, OTHER_SHARD] {
+        operators.network.save_payments(shard, 3);
+    }
+    operators.network.ledger.advance_epoch(&[]);
+    let (network, gateway) = (&operators.network, operators.entry_gateway());
+    for chain in [
+        ZONE_CHAIN,
+        ChainId::Root,
+        SHARD_CHAIN,
+        ChainId::Shard(OTHER_SHARD),
+    ] {
+        network.publish_chain(chain, network.get_height(chain));
+        network.assert_follows(gateway, chain).await;
+    }
+    operators.wait_for_tables().await;
+    let blocks = network
+        .ledger
+        .chains
+        .values()
+        .flat_map(|chain| &chain.blocks);
+    let transactions = blocks.flat_map(|block| block.body.transactions());
+    let output_count: usize = transactions
+        .map(|transaction| transaction.effects.outputs.len())
+        .sum();
+    assert_eq!(
+        gateway.get_metric("recovered_tags_total").await,
+        Some(output_count as f64)
+    );
+}
+
 #[tokio::test]
 async fn the_feed_is_only_for_the_own_operator() {
     let mut operators = OperatorNetwork::create(start_query_network()).await;
