@@ -27,3 +27,18 @@ node votes until the scrub finds it, within 34 hours of a start for ten years of
 before, and is now checked weekly. A block that the device has damaged is also found later, but no vote can depend on it.
 
 A start still loads all filters and indexes, 2.1 bytes for each nullifier, because lookups need them in memory.
+
+## Measurement
+
+Seven nodes of one shard ran, so the chain needed the restarted node's vote. That node was killed and started on one core, twice with
+a warm page cache and twice with its files evicted. The build had optimization level 2, and there were no transactions.
+
+| Nullifiers | State trusted, warm (s) | Evicted | Next final block, warm (s) | Evicted |
+|---|---|---|---|---|
+| 1 million | 0.08, 0.05 | 0.08, 0.07 | 2.5, 2.9 | 2.8, 2.5 |
+| 31 million | 0.29, 0.10 | 0.14, 0.15 | 4.1, 3.4 | 3.2, 3.4 |
+| 156 million | 0.33, 0.33 | 0.70, 0.84 | 2.8, 3.5 | 4.3, 4.2 |
+| 312 million, derived | 0.7 | 1.6 | 3.8 | 5.1 |
+
+The time still depends on the size, by 2 to 5 ms for a million nullifiers instead of 2 s. Of the time to the next block, 2 s are the wait
+of rule START-1 for the 3 nodes that are down. The store's journal was nearly empty; a full one of 64 MiB was not measured.
