@@ -5,7 +5,6 @@ Models that reviewed the node found these by reading. Each has a test that requi
 | Fault | Test | What was considered |
 |---|---|---|
 | A log that is restored with its store goes unnoticed if no peer that answers has a later vote | `a_restored_log_is_noticed_without_a_witness` | [No fix is possible](rolled-back-machine.md#what-no-fix-can-cover) |
-| The log grows while views advance without a finalization | `the_log_stops_growing_while_views_advance_without_a_finalization` | [Any limit gives up safety or liveness](unbounded-log.md) |
 | The holder of an approved, abandoned key change can make gateways and wallets record it; [nodes no longer do](abandoned-key-change.md) | `an_abandoned_change_does_not_block_the_next_one` | No vote names the keys in use, so the forged certificate equals a real one. An expiry does not help: the holder can sign an old certificate. Headers must name their committee's last change, and consensus must switch keys by finalized blocks instead of views |
 | A replaced key counts for up to 2^20 blocks | `a_replaced_key_is_refused_soon_after_a_quorum_has_applied_its_change` | A shorter transition halted 10 of 24 simulation seeds, because nodes that have not applied the change still certify with the old key. It needs the same header field |
 | A chain cannot cite a committee that is more than 64 changes ahead of its record | `cites_a_committee_that_is_70_changes_ahead_of_the_record` | A higher limit only moves the fault. Blocks would need an entry that records changes without a certificate, which is unsafe while abandoned changes are valid |

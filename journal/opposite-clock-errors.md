@@ -28,3 +28,17 @@ nullify no longer notarizes, so the view failed, and gave no node a sample from 
 **Fix.** Its timeout starts after the wait, but only while three members other than the leader are unreachable. Without that condition
 a Byzantine leader could lengthen each of its views by 400 ms. With 8 seeds, the longest of 40 settlements is now 2.0 s. Errors of 490 ms
 still take 5.3 s, because the slow node refuses those timestamps.
+
+## The voter follows four clocks
+
+Waiting cannot cover errors of 490 ms: each of a transfer's four blocks would wait 480 ms, and so would the block before it. Both waits
+above are gone. Status polls carry the time, and a voter allows for the fourth highest lead of its peers, up to an epoch (rule TIME-8). One
+of four is correct, so the voter accepts nothing that a correct node would not accept at once. With at most 3 ahead, only their own views fail.
+
+| Rejected without a trial | Reason |
+|---|---|
+| Take the lead from the peers' proposals, without a new field | A leader inherits a future timestamp from its parent, so one Byzantine leader would raise every sample |
+| Date blocks by the slowest clock | Heartbeats and seals would be due up to an epoch early on the other nodes |
+
+`settles_in_time_with_opposite_clock_errors_at_the_limit` is an ordinary test now. A node that is 1,000 ms behind all others cannot be told
+from that case, so it votes, and the health test uses 1,020 ms for a wrong clock.

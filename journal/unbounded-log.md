@@ -1,22 +1,19 @@
-# The log grows while views advance without a finalization
+# The log grew while views advanced without a finalization
 
 - **Found by** a model that reviewed the node, by reading.
-- **Symptom.** While blocks are notarized and none is finalized, each adds itself and its votes to the log.
+- **Symptom.** While blocks were notarized and none was finalized, each added itself and its votes to the log, and so did each idle view.
 - **Cause.** Only a finalization raises the log's floor (rule LOG-4).
-- **Test.** `the_log_stops_growing_while_views_advance_without_a_finalization`, an expected failure.
-- **Extent.** Blocks slow down to fewer than 2,000 in the first day, and all but the first 8 are empty. A node with a full disk stops signing and loses nothing.
+- **Fix.** Two causes keep a notarized block from its finalization. A slow node that the quorum needs voted to nullify each view; it no longer does ([rule TIME-5](slow-voter.md)). Or the finalize votes are lost: after 32 such blocks, a node now stays in its view and repeats its finalize vote (rule LOG-7).
+- **Test.** `the_log_stops_growing_while_views_advance_without_a_finalization`, which also checks that the chain resumes.
 
-## Why no limit is possible
+## Why the limit is not absolute
 
-This is an argument about simplex with today's blocks; nothing was built. At a limit, a node must either forget or stop voting.
+At an absolute limit, a node must either forget or stop voting.
 
-- **Forgetting a block.** A finalization covers all ancestors, and each header commits to its parent's state. Any notarized block may
-  therefore become final, or be final already on a faulty peer that has confirmed it to a client. All correct nodes reach the limit at
-  the same block, so no copy would be left.
+- **Forgetting a block.** A finalization covers all ancestors, so any notarized block may become final, or be final already on a faulty peer.
 - **Forgetting a nullification.** A proposal is valid only with one for each view since its parent.
-- **Stopping.** Let 3 nodes be down, and let a fourth time out in each view up to the limit. It has voted to end those views, so it may
-  never vote to finalize them, and 6 votes are no quorum. Only a further view can finalize the branch. The chain would halt for good after
-  a finite delay.
+- **Stopping.** A member that has voted to end a view may never vote to finalize it. If the quorum needs that member, only a further view
+  can finalize the branch, so the chain would halt for good.
 
-A node could wait in a view in which it has seen no vote to end it, and repeat its finalize vote. That would pass the test, which only
-drops finalize votes, but not bound the case above, which is the one that a slow node causes.
+So any member's timeout notice ends the wait, and a Byzantine member can send one. The log then grows only while the network also loses
+the finalize votes of correct members and delivers their other votes. Blocks slow down to fewer than 2,000 in the first day of that.
