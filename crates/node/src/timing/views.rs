@@ -40,6 +40,11 @@ impl ViewEstimator {
         }
     }
 
+    /// A dead leader supplies no new sample, so its old one would count for ever.
+    pub fn record_skip(&mut self, view: u64) {
+        self.durations[get_rotation_index(view)] = Duration::ZERO;
+    }
+
     pub fn record_expiry(&mut self, view: u64, healthy: &Timeouts) {
         self.has_expired[get_rotation_index(view)] = true;
         if self.count_failed_honest_leaders() > 0 {
