@@ -9,6 +9,7 @@ use crate::{
     NodeError, Phase, consensus::find_uncovered_vote, membership::PeerId, replica::Replica,
     runtime::Runtime, timing::PollSample,
 };
+use commonware_macros::select;
 use commonware_utils::SystemTimeExt;
 use futures::{StreamExt, TryStreamExt, stream::FuturesUnordered};
 use shardnote_protocol::{
@@ -121,7 +122,18 @@ impl<E: Runtime> Recovery<E> {
             }
         };
         let mut polls: FuturesUnordered<_> = self.client.peers.iter().map(poll_peer).collect();
-        polls.next().await.expect("a committee has other members")
+        select! {
+            result = polls.next() => result.expect("a committee has other members"),
+            result = self.watch_abandonment() => result,
+        }
+    }
+
+    /// Rule RESTART-2. The peers may have stopped for the same record, and answer no poll.
+    async fn watch_abandonment(&self) -> Result<Infallible, NodeError> {
+        loop {
+            (self.context.sleep(self.replica.timeouts().status_interval)).await;
+            check_abandonment(&self.replica)?;
+        }
     }
 
     /// Waits until `QUORUM_PEER_COUNT` peers have reported their status.
