@@ -1,0 +1,36 @@
+# One shard block for each seal
+
+## Problem
+
+Every chain spaced its blocks by 60 ms. A cross-shard transfer therefore waited four times, and a shard made 16 blocks a second, whose
+fixed cost is a large part of its CPU time.
+
+## Design
+
+A shard proposes when a seal arrives, a zone when its shards have reported, and the root when its zones have. Every wait is bounded and
+counts from an arrival, so a leader that omits entries cannot postpone them. The design is that of commit 8c402dd, whose `journal/rounds.md`
+has the model and the rejected triggers. Rounds start only when seals are at most 140 ms apart, or a transaction would wait for a seal that does not come.
+
+## Results
+
+4 shards took 1,250 transfers/s for 15 s on one machine of 32 cores. Commit 3a217c0 has the patch that emulates four sites 20 ms apart and
+seals at 128 transfers, so that seals are as frequent as at full size. Proofs were simulated and really verified. The builds alternated, and
+each cell has three runs; the host was busiest in the first. Cores include the thread that delays messages.
+
+| Wait of a shard and of the root; leader's idle window (ms) | Cross-shard p99 (ms) | Worst 5 s window's p99 of all transfers (ms) | Shard blocks/s | Cores of a shard node | Of a zone node |
+|---|---|---|---|---|---|
+| No rounds | 1,138; 773; 576 | 1,130; 800; 560 | 15.4; 16.4; 16.5 | 0.47; 0.48; 0.50 | 0.31; 0.30; 0.30 |
+| **180, 185; 160** | 797; 644; 616 | 810; 620; 580 | 9.5; 9.3; 8.9 | 0.45; 0.45; 0.45 | 0.27; 0.25; 0.24 |
+| 180, 185; 300 | Lost; 660; lost | 930; 630; 560 | 9.4; 9.5; 9.0 | 0.44; 0.45; 0.44 | 0.26; 0.25; 0.23 |
+| 260, 265; 300 | 682; 516; 615 | 680; 510; 580 | 6.0; 6.4; 6.3 | 0.42; 0.42; 0.43 | 0.19; 0.19; 0.19 |
+
+Rounds save 7% of a shard node's CPU time and 17% of a zone node's. Their p99 is lower on a busy host, and no better on a quiet one.
+Neither 0.6 of the p99 nor half of the CPU time is reached. The size of the smallest seal was not recorded; the root collects for longer
+than a shard waits, so that an overdue batch is mixed with a batch of every other shard.
+
+## What is left
+
+- **A wait of 260 ms is better in every run but one**, because a round takes about 185 ms, and a wait of 180 ms often makes a second block.
+  It would raise the derived bound against Byzantine leaders from 2,930 to 3,090 ms, so it needs 90 ms from another part of that bound.
+- **Wrong guess.** A longer idle window seemed necessary, since a zone's leader waits for about a round. It gained nothing measurable.
+- Stable leaders were not built.
