@@ -3,7 +3,7 @@
 //! A batch tree holds the commitments of one block. A ledger tree, which is a shard's local
 //! tree or the root's receipt tree, holds one leaf for each batch.
 
-use std::sync::LazyLock;
+use std::sync::{LazyLock, OnceLock};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use zeroize::Zeroize;
@@ -173,12 +173,24 @@ impl BatchTree {
 }
 
 /// The right edge of a ledger tree: enough to append leaves and compute the root.
-#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub struct Frontier {
     /// At each level, the complete nodes of the incomplete group. Their counts are the base-4
     /// digits of the leaf count.
     levels: [Vec<FieldElement>; LEDGER_TREE_DEPTH],
+    /// The root of `levels`, once it has been computed. It takes 19 hashes, and a waiting wallet compares
+    /// it with each header twice: when it verifies the checkpoint, and when it stores it.
+    #[borsh(skip)]
+    root: OnceLock<FieldElement>,
 }
+
+impl PartialEq for Frontier {
+    fn eq(&self, other: &Self) -> bool {
+        self.levels == other.levels
+    }
+}
+
+impl Eq for Frontier {}
 
 impl Frontier {
     /// Returns the number of leaves.
@@ -224,7 +236,7 @@ impl Frontier {
             return None;
         }
         let mut node = root;
-        for (level, nodes) in self.levels.iter_mut().enumerate().skip(level) {
+        for (level, nodes) in self.levels_mut().iter_mut().enumerate().skip(level) {
             nodes.push(node);
             let Ok(group) = Group::try_from(nodes.as_slice()) else {
                 break;
@@ -238,7 +250,7 @@ impl Frontier {
 
     /// Returns the root.
     pub fn compute_root(&self) -> FieldElement {
-        self.compute_edge().1
+        *self.root.get_or_init(|| self.compute_edge().1)
     }
 
     /// Returns the path of the leaf at `position`, reading complete groups from `get_group`.
@@ -297,7 +309,7 @@ impl Frontier {
     ) -> Option<Self> {
         let current_count = Some(self.leaf_count()).filter(|&count| count >= leaf_count)?;
         let mut frontier = self.clone();
-        for (level, nodes) in frontier.levels.iter_mut().enumerate() {
+        for (level, nodes) in frontier.levels_mut().iter_mut().enumerate() {
             let id = GroupId::from_position(leaf_count, level);
             if id != GroupId::from_position(current_count, level) {
                 *nodes = get_group(id)?.to_vec();
@@ -305,6 +317,12 @@ impl Frontier {
             nodes.truncate(get_child_index(leaf_count, level));
         }
         Some(frontier)
+    }
+
+    /// Every change of `levels` must use this, which discards the stored root.
+    fn levels_mut(&mut self) -> &mut [Vec<FieldElement>] {
+        self.root.take();
+        &mut self.levels
     }
 
     /// Returns the incomplete group of each level, and the root.

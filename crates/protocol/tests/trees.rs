@@ -51,6 +51,10 @@ fn paths_lead_to_the_reference_root_after_every_append() {
             );
         }
         assert_eq!(compute_path(position + 1), None);
+        // A frontier keeps its root, which must not outlive a change.
+        let earlier = frontier.rewind(position / 2, |id| groups.get(&id).copied());
+        let expected_root = compute_reference_root(position / 2);
+        assert_eq!(earlier.unwrap().compute_root(), expected_root);
     }
 }
 
