@@ -1,0 +1,51 @@
+# Measuring the member path
+
+## Problem
+
+No tool measured a payment from Pay to the payee's certified `paid`, or what it costs gateways. The goal was a generator that offers 20,000
+payments/s, with 600,000 waiting payees, from about 400 cores. That is 20 core-ms for a payment.
+
+## Design
+
+- Each payment runs the production wallet core on SQLite in memory, over TLS with a chain of two P-256 certificates. Only the proof is simulated.
+- Wallets share no connection, TLS ticket or verified certificate.
+- Latencies start at Pay. The payer opens its wallet 2 s earlier, and `payee_with_proving_p99_ms` adds the time that this hides.
+- Gateway CPU comes from `cpu_seconds_total` of every process of every operator, so it also works across hosts.
+- A generator owns whole shards, because its checker must know every opening of them. With one shard for each of 64 generators, no payee would spend a
+  cross-shard note. So the script uses 48 generators, 16 of them with two shards, and gives all the same member rate.
+
+## Baseline: the wait before certified records
+
+`load --shards 2 --rate 200 --member-rate 10 --seconds 10 --epoch-ms 1000 --proving-delay-ms 350`, with 8 cores for nodes, 5 for gateways and 3 for the
+generator, in memory-backed directories, at optimization level 2. Three runs, with simulated proofs:
+
+| Payee p99 | Payer p99 | Gateway core-ms | Bytes; the payer's | Generator core-ms |
+|---|---|---|---|---|
+| 1,790, 1,840, 1,770 ms | 1,030, 1,060, 1,050 ms | 670, 728, 676 | 1.9 MB; 31 KB | 310, 334, 319 |
+
+## The generator's cost with certified records
+
+The target is missed. A waiting wallet verifies and stores about 75 checkpoints, so that its next request cannot show which of them held its payment.
+One profile, which also had a final sync for each wait, gave Poseidon 39%, Ed25519 17%, allocation and copying 9%, the kernel 6%, SQLite 6% and TLS 3%.
+
+The floor of that design is 75 times 38 hashes of 8.6 µs and 7 signatures of 25 µs, or 38 core-ms (derived). That alone needs 750 cores at the peak.
+
+| Change | Result |
+|---|---|
+| A frontier keeps its computed root. The wallet hashed both trees twice for each update | Derived: 2,850 hashes less, or 25 core-ms. Measured at 20 payments/s while compilers shared the cores: 155 and 117 core-ms before, 107 and 103 after |
+| Each wallet copies an empty database instead of running 12 migrations | Not measured by itself |
+| A wallet builds a channel only for the gateways that it calls | Not measured by itself |
+
+| Rejected | Reason |
+|---|---|
+| Sharing verified certificates and roots between the generator's wallets | It would remove over half of the cost, but the wallets would no longer make the production checks, and the payee's time would lack them |
+| A payee that only reads records, without a store | The same |
+| Verifying and storing only the updates with a record, in the product | A wallet that is killed, or that pays from another process, would show the seal of its payment in its next request |
+
+All waits receive an update at the same moment, so a generator works in bursts. At a utilization u, a payee can wait u times 400 ms for the generator
+itself. `payer_lag_ms` shows that delay, and a latency needs a generator that is far from saturation.
+
+## The comparison of paid and unpaid waits
+
+Real processes never repeat a transcript, so equality cannot be the test. A feature differs if one threshold separates 6 paid from 16 unpaid waits, which
+noise does for 1 in 37,000 features. On the earlier wait, none of 36 features differed, and the wallets that closed early differed in most.
