@@ -46,6 +46,26 @@ Polls rotated through all tags over a window of 30 epochs, and so found an invoi
 standing query sees a table only once, so rotation is useless, and such a payment waits for the periodic sync: up to 30 epochs.
 A poll also noticed every corrupt byte. A corrupt record looks like that of another key, so it costs the same delay.
 
+## Measurements
+
+[docs/records.md](../docs/records.md#measurements) has the cost at the peak: 11.1 core-ms against a roofline of 2.4, and 193 KB. Of the
+passes, 72% is the kernel, 13% its transposition and 5% the compression of selections. The messages take 75 µs for an update with its peers' answers,
+61% of it in the operating system, which on loopback includes the receiver's TCP. No function of ours has more than 2%, so the next step
+is fewer wake-ups: a cohort polls for the mint every 10 ms. A first run with 8,000 waits, at a load average above 100, served only 2,056 to their
+end. It recorded no cause, and the next run served all.
+
+`shardnote-bench load --shards 2 --seconds 20`, with simulated proofs, one run each on 16 shared cores, before the fix below:
+
+| `--rate`, `--member-rate` | Pay to `paid`, median and p99 | Cross-shard settlement | Payee's KB | Gateway core-ms |
+|---|---|---|---|---|
+| 100, 15 | 642 and 1,140 ms | 544 and 865 ms | 376 | 81 |
+| 500, 50, with 14 of the 16 cores busy | 6.9 and 15 s | 1.5 and 3.5 s | 343 | 74 |
+
+A wallet stores one update at a time. One that takes longer than 0.4 s for each falls behind, which probably explains the second row.
+
 ## Wrong guesses
 
+- The bytes of those runs were twice the estimate. We suspected a hidden sync, but the busier ledger cost less. `Frontier::rewind` asks for a group
+  even if it holds no old leaf, and an update omits the groups below an aligned subtree. So the wallet fetched a path after such updates, paid or not.
+  The tests had filtered `GetSpendContext` out of their calls. `updates_keep_old_notes_spendable_without_a_request_for_a_path` covers it.
 - The first privacy test of a failover failed one operator for two wallets, and their traffic differed. They had different peers.

@@ -8,8 +8,9 @@ use std::sync::Arc;
 use shardnote_pir::{Exchange, Manifest, ManifestExchange, Scope};
 use shardnote_protocol::{
     compact::{Checkpoint, NetworkStatus},
+    field::FieldElement,
     spend_context::{CompleteGroups, LeafCounts, MAX_MINT_LAG_EPOCH_COUNT, SpendContextRequest},
-    tree::Frontier,
+    tree::{Frontier, GroupId},
     witness::TreeKind,
 };
 use shardnote_wallet_core::{
@@ -89,9 +90,13 @@ fn connect_cursors(
     for tree in TREES {
         let (old_frontier, new_frontier) = (older.get_frontier(tree), newer.get_frontier(tree));
         is_consistent &= old_frontier.leaf_count() <= new_frontier.leaf_count();
-        match new_frontier.rewind(old_frontier.leaf_count(), |id| {
-            groups.get(&(tree, id)).copied()
-        }) {
+        let old_count = old_frontier.leaf_count();
+        let get_group = |id: GroupId| match id.get_positions().start == old_count {
+            // Such a group has no old leaf. A stream of records sends only a root above it.
+            true => Some([FieldElement::ZERO; _]),
+            false => groups.get(&(tree, id)).copied(),
+        };
+        match new_frontier.rewind(old_count, get_group) {
             Some(frontier) => is_consistent &= frontier == *old_frontier,
             None => is_connected = false,
         }

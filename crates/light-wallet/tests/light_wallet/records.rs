@@ -74,6 +74,27 @@ async fn new_invoice_is_paid_and_spendable_without_a_sync() {
     }
 }
 
+/// The bursts start both at aligned and at unaligned leaf counts of both trees.
+#[tokio::test(start_paused = true)]
+async fn updates_keep_old_notes_spendable_without_a_request_for_a_path() {
+    let world = World::start().await;
+    let phone = world.create_funded_wallet(100).await;
+    let save_bursts = async {
+        for batch_count in [6, 8, 16, 1, 15] {
+            world.wait_for_epochs(2).await;
+            world.save_traffic(batch_count);
+        }
+    };
+    tokio::join!(watch_new_invoice(&phone, 13, |_, _| {}), save_bursts);
+    let mut methods = Vec::from_iter(world.take_calls().iter().map(|call| call.method));
+    methods.retain(|&method| method != "GetFence");
+    assert_eq!(methods, ["FollowRecords"]);
+    assert_eq!(
+        phone.pay_member("all", HOME_SHARD, 100 - FEE).await,
+        Settled
+    );
+}
+
 #[tokio::test(start_paused = true)]
 async fn wait_survives_the_failure_of_each_operator() {
     let faults = [
