@@ -1,7 +1,7 @@
 # Work that is not in the product
 
-Commit 8c402dd holds faster settlement and a faster path for members. CI refused it, so it is merged without its changes. Its web wallet
-and its vote namespaces have been ported since.
+Commit 8c402dd holds faster settlement and a faster path for members. CI refused it, so it is merged without its changes. Its web wallet,
+its vote namespaces and its rounds have been ported since.
 
 The branch `later-fixes` (be848ed) was lost. Its fixes concerned mechanisms that 0.4.0 replaces.
 

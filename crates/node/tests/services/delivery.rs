@@ -7,6 +7,7 @@ use shardnote_node::{
     testing::{DEFAULT_LINK, list_peers},
 };
 use shardnote_protocol::{block::Block, chain::ChainId};
+use std::ops::Range;
 
 /// Returns the number of batches that the zone has certified, and that the shard has minted.
 fn count_batches(network: &Network) -> (u64, u64) {
@@ -26,8 +27,8 @@ async fn save_batch(network: &Network, nonce: u64) {
     network.wait_until_saved(&shield).await;
 }
 
-async fn settle_batches(network: &Network, batch_count: u64) {
-    for nonce in 0..batch_count {
+async fn settle_batches(network: &Network, nonces: Range<u64>) {
+    for nonce in nonces {
         save_batch(network, nonce).await;
         network
             .wait_until(500, |n| count_batches(n).0 > nonce)
@@ -41,7 +42,7 @@ async fn settle_batches(network: &Network, batch_count: u64) {
 #[test]
 fn healthy_parent_nodes_receive_each_report_once() {
     run_network(&ALL_CHAINS, async |network| {
-        settle_batches(network, 3).await;
+        settle_batches(network, 0..3).await;
         let received_count = network.sum_metric("delivery_received_reports_total");
         // Each of 3 batches reaches 10 nodes on each of 2 tiers. The rest are statuses.
         assert!(received_count >= 60, "received_count={received_count}");
@@ -63,9 +64,11 @@ fn settles_with_three_dead_nodes_in_each_committee_and_stops_pulling() {
             }
         }
         network.sleep(3000).await;
+        // A status can be final before its pull is due, so only a batch replaces every dead provider.
+        settle_batches(network, 0..1).await;
         let request_count = network.sum_metric("delivery_requests_total");
         assert!(request_count >= 5, "request_count={request_count}");
-        settle_batches(network, 3).await;
+        settle_batches(network, 1..4).await;
         assert_eq!(network.sum_metric("delivery_requests_total"), request_count);
     });
 }
