@@ -32,9 +32,20 @@ The floor of that design is 75 times 38 hashes of 8.6 µs and 7 signatures of 25
 
 | Change | Result |
 |---|---|
-| A frontier keeps its computed root. The wallet hashed both trees twice for each update | Derived: 2,850 hashes less, or 25 core-ms. Measured at 20 payments/s while compilers shared the cores: 155 and 117 core-ms before, 107 and 103 after |
+| A frontier keeps its computed root. The wallet hashed both trees twice for each update | Derived: 2,850 hashes less, or 25 core-ms. One unsaturated pair: 206 to 170 core-ms. Saturated runs, whose wallets fell behind: 155, 117 and 101 before, 107 and 103 after. The gain is not established |
 | Each wallet copies an empty database instead of running 12 migrations | Not measured by itself |
 | A wallet builds a channel only for the gateways that it calls | Not measured by itself |
+
+The unsaturated pair used the baseline's command with 5, 4 and 7 cores, which compilers shared. At 10 payments/s, the generator's figure includes 4 circuit
+checks a second, and the gateways' includes their fixed cost of records. Both runs precede the fix of a wallet's extra spend contexts.
+
+| One run each | Payee p50, p99 | Gateway core-ms | Bytes; the payer's | Generator core-ms |
+|---|---|---|---|---|
+| Certified records | 821, 1,270 ms | 120 | 486 KB; 31 KB | 206 |
+| And the kept root | 688, 1,140 ms | 118 | 454 KB; 31 KB | 170 |
+
+At 20 payments/s on 3 shared cores, the generator was saturated and the payee's p99 was 4 to 10 s. That first looked like a slow gateway, but the nodes'
+stages were normal, and the generator's threads waited longer for a core than they ran.
 
 | Rejected | Reason |
 |---|---|
