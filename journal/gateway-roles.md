@@ -1,7 +1,7 @@
 # Ingest, serving and sync
 
 **Problem.** Every gateway machine followed all chains, recovered all tags and built all tables. At 20,400 transfers/s with mock nodes,
-one process with all roles takes 6.8 cores before its first wallet, so a second machine of 8 cores added almost nothing.
+one process with all roles took 4.6 cores before its first wallet, and so did each further machine.
 
 **Roofline.** A machine that only serves needs each output, its lookup key and its tree nodes: about 15 MB/s, or twice that from two copies.
 Receiving and decoding that is about 0.1 cores. It measured 0.12.
@@ -39,6 +39,23 @@ for an overload, which 96 payers for each core do not reach. A payer costs 2.3 t
 On real processes, with 5 operators of 2 serving, 2 ingest and 2 sync processes, 200 transfers/s and 8 member payments/s for 40 s, one
 process was killed every 3 s and restarted 2 s later, 20 times in all. All 8,000 transfers settled, and all 320 payees saw their payment.
 The payer's p99 was 1.5 s. The payee's was 4.8 s, with waits that poll the tables. A devnet test kills and pauses processes under real proofs.
+
+## What it costs one process
+
+`measure_ingest_rate` with an operator key, on 32 idle cores, alternately against 32a5df9.
+
+| | Cores | Node to client, p50 | Peak memory |
+|---|---|---|---|
+| Before the split | 4.5, 4.6, 4.7 | 3.3 ms | 620 to 660 MB |
+| The first version, two runs | 18.2, 17.3 | 11.2 ms | 770 to 830 MB |
+| Now | 4.6, 4.5, 4.4 | 10.4 ms | 720 to 740 MB |
+
+A wrong guess: a seal whose shard block is missing could query at once, and drop the query when the block arrives. Dropping a future does not
+stop its blocking task. The mock nodes publish the root first, so each arriving shard block started another read that recovered all missing
+tags from the zones' blocks. Every test passed. A seal now waits a quarter of an epoch for its blocks, and `recovered_tags_total` shows repeats.
+
+The 7 ms remain: tags are now recovered before a block is published, which spares the seal that time. Catching up is unclear: 91,000 to 121,000
+transfers/s, against 65,000 to 136,000 before.
 
 ## Fences
 
