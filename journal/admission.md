@@ -67,7 +67,7 @@ With the gateway on the nodes' cores, 37,330 and 40,318 transfers were still lat
 
 ## Lazy batches
 
-The branch `admission-lazy-batches` verifies gossip and backup copies after 80 ms instead of 20, and a leader verifies them before it proposes.
+Commit be3569b, on the branch `admission-lazy-batches`, verifies gossip and backup copies after 80 ms instead of 20, and a leader verifies them before it proposes.
 At 313/s for each shard, alternating:
 
 | | Batches of a node | Cores of a shard node | Saved, p50 |
