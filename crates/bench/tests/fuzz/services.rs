@@ -287,7 +287,7 @@ fn list_node_targets(fixture: &'static Fixture) -> Vec<Target> {
             0u8,
             (5u64, Some(ledger.certify_block(block))),
             Some(vec![1u8; 70]),
-            ([true; 3], [9u64; 11]),
+            ([true; 3], [9u64; 12]),
         )),
         encode(&(response, 1u8, vec![&segment])),
         encode(&(
