@@ -98,11 +98,11 @@ mod tests {
     fn asks_each_peer_once_and_four_signers_by_the_expiry_of_the_view() {
         let signers = || vec![1, 2, 3, 4];
         let rows = [
-            ("no certificate", (10, 999, 100), vec![(12, Parts(vec![2]))]),
+            ("no certificate", (10, 999, 100), vec![(11, Parts(vec![2]))]),
             (
                 "the leader does not answer",
                 (10, 20, 100),
-                vec![(12, Parts(vec![2])), (54, Parts(vec![1, 3, 4]))],
+                vec![(11, Parts(vec![2])), (54, Parts(vec![1, 3, 4]))],
             ),
             (
                 "a withheld proposal",
