@@ -1,5 +1,6 @@
 //! The interface under a client, and the decoding of responses.
 
+use std::borrow::Borrow;
 use std::time::Duration;
 
 use borsh::BorshDeserialize;
@@ -81,7 +82,7 @@ pub(crate) fn decode_segments<T: BorshDeserialize + Send + 'static>(
 
 /// Sends `transactions` through `send_request`, at most [`MAX_SUBMIT_COUNT`] at a time.
 pub(crate) async fn submit_in_chunks<F>(
-    transactions: &[Transaction],
+    transactions: &[impl Borrow<Transaction>],
     send_request: impl Fn(Payload) -> F,
 ) -> Result<Vec<SubmitResult>, ApiError>
 where
@@ -89,7 +90,8 @@ where
 {
     let mut results = Vec::with_capacity(transactions.len());
     for chunk in transactions.chunks(MAX_SUBMIT_COUNT) {
-        let payload = send_request(Payload::from_value(chunk)).await?;
+        let chunk: Vec<&Transaction> = chunk.iter().map(Borrow::borrow).collect();
+        let payload = send_request(Payload::from_value(&chunk)).await?;
         let chunk_results: Vec<SubmitResult> = decode_response(payload)?;
         if chunk_results.len() != chunk.len() {
             let detail = format!(

@@ -5,6 +5,8 @@
 //! - **A bulk transaction** goes to one node at a time, so that the shard's limit applies once. What a
 //!   node accepts then goes to backups, which must accept too: a faulty node may accept what the
 //!   others refuse.
+//! - **The first node accepts** what others have refused as overloaded. They are asked again, because
+//!   they now have it as gossip.
 //! - **A node fails, refuses or is silent** for a quarter of an epoch. The next node is asked.
 //! - **A node has failed or was silent.** It is asked last for a while, and afterwards only as a
 //!   backup until it answers in time. A lost site therefore delays no later transaction.
@@ -80,6 +82,7 @@ enum CopyState {
     AwaitedBackup,
     Overdue,
     Accepted,
+    Overloaded,
     Failed,
 }
 
@@ -100,14 +103,33 @@ impl Submission {
         self.count_copies(&[CopyState::AwaitedPrimary, CopyState::AwaitedBackup])
     }
 
+    /// `answer` is `None` if the request has failed.
+    fn record_answer(&mut self, node_index: usize, answer: Option<SubmitResult>) {
+        self.copies[node_index] = match &answer {
+            Some(Ok(())) => CopyState::Accepted,
+            Some(Err(error)) if error.code == SubmitErrorCode::Overloaded => CopyState::Overloaded,
+            _ => CopyState::Failed,
+        };
+        if answer == Some(Ok(())) && !self.verdict.has_acceptance() {
+            self.verdict.discard_overload_refusals();
+            self.first_node_index = node_index;
+            for state in (self.copies.iter_mut()).filter(|state| **state == CopyState::Overloaded) {
+                *state = CopyState::Unsent;
+            }
+        }
+        if let Some(answer) = answer {
+            self.verdict.add_answer(answer);
+        }
+    }
+
     /// Returns how many nodes should be working on the transaction.
     fn count_needed_nodes(&self, class: TrafficClass, forward_node_count: usize) -> usize {
         let missing_count = self.verdict.count_missing_answers();
         match class {
-            TrafficClass::Bulk => missing_count.min(self.verdict.count_missing_acceptances()),
             _ if self.verdict.has_acceptance() => {
                 missing_count.min(self.verdict.count_missing_acceptances())
             }
+            TrafficClass::Bulk => missing_count.min(1),
             _ if missing_count < SAMPLE_SIZE => missing_count,
             // A slow shard may be overloaded, so only one more node is asked at a time.
             _ if self.copies.contains(&CopyState::Overdue) => 1,
@@ -143,10 +165,7 @@ impl Batch {
     ) -> Self {
         let first_node_index = selector.next_node_index;
         selector.next_node_index = (first_node_index + 1) % COMMITTEE_SIZE;
-        let acceptance_count = match class {
-            TrafficClass::Retail => selector.forward_node_count.min(SAMPLE_SIZE),
-            TrafficClass::Bulk => 1,
-        };
+        let acceptance_count = selector.forward_node_count.min(SAMPLE_SIZE);
         let create_submission = || Submission {
             verdict: Verdict::new(acceptance_count),
             first_node_index,
@@ -193,26 +212,7 @@ impl Batch {
             let Some(submission) = self.submissions.get_mut(index) else {
                 continue;
             };
-            let is_accepted = answer == Some(Ok(()));
-            if is_accepted
-                && self.class == TrafficClass::Bulk
-                && !submission.copies.contains(&CopyState::Accepted)
-            {
-                submission.verdict = Verdict::new(selector.forward_node_count.min(SAMPLE_SIZE) - 1);
-                submission.first_node_index = request.node_index;
-                // A node that has refused the transaction may now get it as gossip.
-                for state in
-                    (submission.copies.iter_mut()).filter(|state| **state == CopyState::Failed)
-                {
-                    *state = CopyState::Unsent;
-                }
-            } else if let Some(answer) = answer {
-                submission.verdict.add_answer(answer);
-            }
-            submission.copies[request.node_index] = match is_accepted {
-                true => CopyState::Accepted,
-                false => CopyState::Failed,
-            };
+            submission.record_answer(request.node_index, answer);
         }
     }
 

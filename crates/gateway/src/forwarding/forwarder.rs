@@ -178,7 +178,7 @@ impl<I: ForwardingIo> Dispatcher<I> {
             }
             for request in actions.requests {
                 let selected = (request.transaction_indexes.iter())
-                    .map(|index| Transaction::clone(&transactions[*index]))
+                    .map(|index| Arc::clone(&transactions[*index]))
                     .collect();
                 let options = SubmitOptions {
                     is_backup: request.is_backup,

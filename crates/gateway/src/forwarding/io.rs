@@ -26,7 +26,7 @@ pub trait ForwardingIo: Send + Sync + 'static {
     fn submit_transactions(
         &self,
         node_index: usize,
-        transactions: Vec<Transaction>,
+        transactions: Vec<Arc<Transaction>>,
         options: SubmitOptions,
     ) -> impl Future<Output = Vec<SubmitResult>> + Send;
 }
@@ -65,7 +65,7 @@ impl ForwardingIo for GrpcIo {
     async fn submit_transactions(
         &self,
         node_index: usize,
-        transactions: Vec<Transaction>,
+        transactions: Vec<Arc<Transaction>>,
         options: SubmitOptions,
     ) -> Vec<SubmitResult> {
         let Committee { chain, clients, .. } = &*self.committee;

@@ -1,7 +1,7 @@
 //! The verified transactions that wait for a block. No two of them conflict.
 
 use super::{
-    class::ByClass, debits::DebitIndex, gossip::RelayState, overload::Waiting, queue::Source,
+    class::ByClass, controller::Waiting, debits::DebitIndex, gossip::RelayState, queue::Source,
     recent::RecentMap,
 };
 use shardnote_ledger::Account;

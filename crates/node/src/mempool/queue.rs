@@ -1,7 +1,12 @@
 //! The transactions that wait for verification, with one queue and one budget for each source.
+//!
+//! A client's transaction is refused once it has waited too long, so a burst is taken whole if the node
+//! can verify it in that time. While a source's transactions are refused, the others get less time.
 
 use super::class::ByClass;
+use crate::timing::{Timeouts, convert_to_ms};
 use shardnote_api::SubmitOrigin;
+use shardnote_protocol::genesis::MAX_FAULTY_COUNT;
 use std::{
     collections::{BTreeMap, VecDeque},
     ops::Bound,
@@ -28,6 +33,12 @@ pub(super) enum Source {
     Unauthenticated,
 }
 
+impl Source {
+    fn is_peer(self) -> bool {
+        matches!(self, Self::Peer(_))
+    }
+}
+
 impl From<SubmitOrigin> for Source {
     fn from(origin: SubmitOrigin) -> Self {
         let is_screened = origin.is_screened;
@@ -45,6 +56,8 @@ pub(super) enum QueueRefusal {
     Full { limit: usize },
     #[error("this source has sent more than {INVALID_PROOF_BUDGET} invalid proofs per epoch")]
     BudgetExceeded,
+    #[error("the node is overloaded: this source's transactions wait too long for verification")]
+    Overdue,
 }
 
 impl QueueRefusal {
@@ -52,6 +65,7 @@ impl QueueRefusal {
         match self {
             Self::Full { .. } => "verification_queue",
             Self::BudgetExceeded => "invalid_proof_budget",
+            Self::Overdue => "verification_wait",
         }
     }
 }
@@ -63,13 +77,21 @@ struct Record {
     valid_count: usize,
     /// When the budget for invalid proofs is whole again, in microseconds.
     recovery_time_us: u64,
+    /// One of its items has recently been overdue until this time.
+    overdue_end_ms: u64,
 }
 
-type SourceQueue<T> = ByClass<VecDeque<T>>;
+/// Each item has the time at which it was queued.
+type SourceQueue<T> = ByClass<VecDeque<(u64, T)>>;
 
 impl<T> SourceQueue<T> {
     fn length(&self) -> usize {
         self.retail.len() + self.bulk.len()
+    }
+
+    fn has_item_before(&self, time_ms: u64) -> bool {
+        let mut oldest_items = self.retail.front().into_iter().chain(self.bulk.front());
+        oldest_items.any(|(entry_ms, _)| *entry_ms < time_ms)
     }
 }
 
@@ -120,18 +142,31 @@ impl<T> FairQueue<T> {
         Ok(())
     }
 
+    /// Tells whether an item of `source` has recently been overdue.
+    pub fn is_overdue(&self, source: Source, now_ms: u64) -> bool {
+        now_ms < self.get_record(source).overdue_end_ms
+    }
+
     /// Queues `item` after [`Self::check_vacancy`] has passed.
-    pub fn push_item(&mut self, source: Source, is_bulk: bool, item: T) {
+    pub fn push_item(&mut self, source: Source, is_bulk: bool, now_ms: u64, item: T) {
         let queue = self.queues.entry(source).or_default();
-        queue.get_mut(is_bulk).push_back(item);
+        queue.get_mut(is_bulk).push_back((now_ms, item));
         self.length += 1;
     }
 
     /// Takes up to [`MAX_BATCH_SIZE`] items, one from each source in turn, and retail first.
-    pub fn take_batch(&mut self) -> Vec<(Source, T)> {
+    ///
+    /// Clients get no turn while the gossip of more peers than can be faulty is old. The node needs
+    /// that gossip for its votes, and must not add to what the committee cannot verify.
+    pub fn take_batch(&mut self, now_ms: u64, timeouts: &Timeouts) -> Vec<(Source, T)> {
+        let old_ms = now_ms.saturating_sub(convert_to_ms(timeouts.short_verification_wait));
+        let old_peer_count = (self.queues.iter())
+            .filter(|(source, queue)| source.is_peer() && queue.has_item_before(old_ms))
+            .count();
         let later = (Bound::Excluded(self.last_served_source), Bound::Unbounded);
         let mut turns: VecDeque<_> = (self.queues.range(later))
             .chain(self.queues.range(..=self.last_served_source))
+            .filter(|(source, _)| source.is_peer() || old_peer_count <= MAX_FAULTY_COUNT)
             .take(MAX_BATCH_SIZE)
             .map(|(source, _)| {
                 (
@@ -148,7 +183,7 @@ impl<T> FairQueue<T> {
             let is_bulk_due = (bulk_count + 1) * BULK_INDEX_PERIOD <= batch.len() + 1;
             let is_bulk = queue.retail.is_empty() || (is_bulk_due && !queue.bulk.is_empty());
             bulk_count += usize::from(is_bulk);
-            batch.extend((queue.get_mut(is_bulk).pop_front()).map(|item| (source, item)));
+            batch.extend((queue.get_mut(is_bulk).pop_front()).map(|(_, item)| (source, item)));
             self.last_served_source = source;
             if queue.length() == 0 {
                 self.queues.remove(&source);
@@ -160,9 +195,32 @@ impl<T> FairQueue<T> {
         batch
     }
 
+    /// Removes the clients' items that have waited too long. Call it after [`Self::take_batch`], so
+    /// that a node that was only paused refuses nothing that fits one batch.
+    pub fn take_overdue(&mut self, now_ms: u64, timeouts: &Timeouts) -> Vec<(Source, T)> {
+        let mut overdue = Vec::new();
+        for (source, queue) in (self.queues.iter_mut()).filter(|(source, _)| !source.is_peer()) {
+            let record = self.records.entry(*source).or_default();
+            let max_wait_ms = convert_to_ms(match now_ms < record.overdue_end_ms {
+                true => timeouts.short_verification_wait,
+                false => timeouts.max_verification_wait,
+            });
+            let is_overdue = |(entry_ms, _): &mut (u64, T)| *entry_ms + max_wait_ms < now_ms;
+            for items in [&mut queue.retail, &mut queue.bulk] {
+                while let Some((_, item)) = items.pop_front_if(is_overdue) {
+                    record.overdue_end_ms = now_ms + convert_to_ms(timeouts.refusal_hold);
+                    overdue.push((*source, item));
+                }
+            }
+        }
+        self.queues.retain(|_, queue| queue.length() > 0);
+        self.length -= overdue.len();
+        overdue
+    }
+
     /// Records the verifier's verdict on an item of `source`. If that exhausts the source's budget,
     /// removes and returns its queued items.
-    pub fn record_verdict(&mut self, source: Source, is_valid: bool, now_ms: u64) -> VecDeque<T> {
+    pub fn record_verdict(&mut self, source: Source, is_valid: bool, now_ms: u64) -> Vec<T> {
         let now_us = now_ms * 1000;
         let record = self.records.entry(source).or_default();
         if is_valid {
@@ -173,12 +231,12 @@ impl<T> FairQueue<T> {
                 record.recovery_time_us.max(now_us) + self.epoch_us / INVALID_PROOF_BUDGET;
         }
         if !self.is_over_budget(source, now_ms) {
-            return VecDeque::new();
+            return Vec::new();
         }
-        let mut queue = self.queues.remove(&source).unwrap_or_default();
+        let queue = self.queues.remove(&source).unwrap_or_default();
         self.length -= queue.length();
-        queue.retail.append(&mut queue.bulk);
-        queue.retail
+        let items = queue.retail.into_iter().chain(queue.bulk);
+        items.map(|(_, item)| item).collect()
     }
 
     fn get_record(&self, source: Source) -> Record {
@@ -208,9 +266,13 @@ mod tests {
     fn fill_queue(queue: &mut FairQueue<()>, source: Source) -> usize {
         let start_length = queue.length();
         while queue.check_vacancy(source, 0).is_ok() {
-            queue.push_item(source, false, ());
+            queue.push_item(source, false, 0, ());
         }
         queue.length() - start_length
+    }
+
+    fn take_batch<T>(queue: &mut FairQueue<T>, now_ms: u64) -> Vec<(Source, T)> {
+        queue.take_batch(now_ms, &Timeouts::new(1000))
     }
 
     fn count_items(batch: &[(Source, ())], source: Source) -> usize {
@@ -231,7 +293,7 @@ mod tests {
         fill_queue(&mut queue, CLIENT);
         let mut sizes = Vec::new();
         for _ in 0..6 {
-            let batch = queue.take_batch();
+            let batch = take_batch(&mut queue, 0);
             sizes.push(batch.len());
             (batch.iter()).for_each(|_| drop(queue.record_verdict(CLIENT, true, 0)));
         }
@@ -239,18 +301,21 @@ mod tests {
 
         fill_queue(&mut queue, FLOODER);
         (0..200).for_each(|_| drop(queue.record_verdict(FLOODER, true, 0)));
-        assert_eq!(count_items(&queue.take_batch(), FLOODER), 64);
+        assert_eq!(count_items(&take_batch(&mut queue, 0), FLOODER), 64);
         queue.record_verdict(FLOODER, false, 0);
-        assert_eq!(count_items(&queue.take_batch(), FLOODER), MIN_BATCH_SHARE);
+        assert_eq!(
+            count_items(&take_batch(&mut queue, 0), FLOODER),
+            MIN_BATCH_SHARE
+        );
     }
 
     #[test]
     fn every_source_is_served_when_there_are_more_than_fit_a_batch() {
         let mut queue = FairQueue::new(1000, 1000);
         for index in (0..200).chain(0..200) {
-            queue.push_item(create_operator(index), false, ());
+            queue.push_item(create_operator(index), false, 0, ());
         }
-        let served = [queue.take_batch(), queue.take_batch()].concat();
+        let served = [take_batch(&mut queue, 0), take_batch(&mut queue, 0)].concat();
         assert!((0..200).all(|id| count_items(&served, create_operator(id)) >= 1));
     }
 
@@ -258,10 +323,15 @@ mod tests {
     fn retail_overtakes_bulk_and_leaves_it_a_quarter_of_each_batch() {
         let mut queue = FairQueue::new(1000, 1000);
         for is_bulk in [[true; 200], [false; 200]].concat() {
-            queue.push_item(CLIENT, is_bulk, is_bulk);
+            queue.push_item(CLIENT, is_bulk, 0, is_bulk);
             queue.record_verdict(CLIENT, true, 0);
         }
-        let bulk_counts = [(); 4].map(|()| queue.take_batch().iter().filter(|item| item.1).count());
+        let bulk_counts = [(); 4].map(|()| {
+            take_batch(&mut queue, 0)
+                .iter()
+                .filter(|item| item.1)
+                .count()
+        });
         assert_eq!(bulk_counts, [32, 32, 120, 16]);
     }
 
@@ -280,5 +350,41 @@ mod tests {
         );
         assert_eq!(queue.check_vacancy(CLIENT, 19), Ok(()));
         assert_eq!(queue.check_vacancy(FLOODER, 20), Ok(()));
+    }
+
+    #[test]
+    fn client_items_are_overdue_after_a_wait_that_is_shorter_during_refusals() {
+        let (mut queue, timeouts) = (FairQueue::new(100, 1000), Timeouts::new(1000));
+        // The source; when its item is queued and checked; whether it is overdue.
+        let rows = [
+            (Source::Peer(1), 0, 1000, false),
+            (FLOODER, 1000, 1400, false),
+            (FLOODER, 2000, 2401, true),
+            (FLOODER, 2500, 2620, false),
+            (FLOODER, 2700, 2821, true),
+            (CLIENT, 2900, 3300, false),
+            (FLOODER, 3500, 3900, false),
+        ];
+        for (source, entry_ms, now_ms, is_overdue) in rows {
+            queue.push_item(source, false, entry_ms, ());
+            let counts = [
+                queue.take_overdue(now_ms, &timeouts).len(),
+                take_batch(&mut queue, now_ms).len(),
+            ];
+            let expected_counts = [is_overdue, !is_overdue].map(usize::from);
+            assert_eq!(counts, expected_counts, "now_ms={now_ms}");
+        }
+    }
+
+    #[test]
+    fn old_gossip_of_four_peers_precedes_clients() {
+        for (peer_count, now_ms, expected_count) in [(3, 5000, 1), (4, 120, 1), (4, 121, 0)] {
+            let mut queue = FairQueue::new(100, 1000);
+            for source in (0..peer_count).map(Source::Peer).chain([CLIENT]) {
+                queue.push_item(source, false, 0, ());
+            }
+            let batch = take_batch(&mut queue, now_ms);
+            assert_eq!(count_items(&batch, CLIENT), expected_count);
+        }
     }
 }

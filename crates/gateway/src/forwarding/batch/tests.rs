@@ -54,13 +54,14 @@ fn run_batch(
 #[test]
 fn asks_further_nodes_until_the_result_is_certain() {
     #[rustfmt::skip]
-    let rows: [(_, Committee, _, u64, &str); 14] = [
+    let rows: [(_, Committee, _, u64, &str); _] = [
         (Retail, (&[], CORRECT), Ok(()), 30, "0* 1 2 3"),
         (Retail, (&[SILENT; 3], CORRECT), Ok(()), 280, "0* 1 2 3 4 5 6"),
         (Retail, (&[DEAD; 3], CORRECT), Ok(()), 40, "0* 1 2 3 4* 5 6"),
         (Retail, (&[REJECTING; 3], CORRECT), Ok(()), 120, "0* 1 2 3 4 5 6"),
         (Retail, (&[], REJECTING), Err(Invalid), 10, "0* 1 2 3"),
         (Retail, (&[], BUSY), Err(Overloaded), 10, "0* 1 2 3"),
+        (Retail, (&[CORRECT], BUSY), Err(Overloaded), 50, "0* 1 2 3 1 2 3 4"),
         (Retail, (&[SILENT], BUSY), Err(Overloaded), 260, "0* 1 2 3 4*"),
         (Retail, (&[], SLOW), Ok(()), 600, "0* 1 2 3 4* 5* 6 7"),
         (Retail, (&[], SILENT), Err(Unavailable), 5000, "0* 1 2 3 4* 5* 6* 7* 8* 9*"),
@@ -78,6 +79,30 @@ fn asks_further_nodes_until_the_result_is_certain() {
             "{class:?}, nodes={nodes:?}"
         );
     }
+}
+
+/// At a limit, backups refuse until the first node's gossip has reached them.
+#[test]
+fn backups_that_have_refused_are_asked_again_after_an_acceptance() {
+    let selector = &mut NodeSelector::new(1000, 4);
+    let mut batch = Batch::new(selector, Retail, 1, 0);
+    let mut requests = batch.advance_time(selector, 0).requests;
+    requests.sort_by_key(|request| !request.is_backup);
+    for request in requests {
+        let answer = match request.is_backup {
+            true => Err(SubmitError::new(Overloaded, "cause")),
+            false => Ok(()),
+        };
+        assert_eq!(batch.advance_time(selector, 10).results, []);
+        batch.record_answers(selector, &request, vec![answer], 10);
+    }
+    let requests = batch.advance_time(selector, 10).requests;
+    for request in &requests {
+        batch.record_answers(selector, request, vec![Ok(())], 20);
+    }
+    let node_indexes = requests.iter().map(|request| request.node_index);
+    assert_eq!(Vec::from_iter(node_indexes), [1, 2, 3]);
+    assert_eq!(batch.advance_time(selector, 20).results, [(0, Ok(()))]);
 }
 
 #[test]
