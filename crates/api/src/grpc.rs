@@ -200,7 +200,6 @@ pub(crate) fn create_connection(
             let resolve_name = move |name: Name| resolver.clone().resolve_host(name.to_string());
             let mut connector = HttpConnector::new_with_resolver(tower::service_fn(resolve_name));
             connector.enforce_http(false);
-            connector.set_nodelay(true);
             let counter = options.tcp_byte_counter.clone();
             let count_bytes = move |bytes: &[u8]| {
                 if let Some(ByteCounter(count)) = &counter {
@@ -208,6 +207,8 @@ pub(crate) fn create_connection(
                 }
             };
             MapResponse::new(connector, move |stream: TokioIo<tokio::net::TcpStream>| {
+                // It fails only on a closed socket, which the first request reports.
+                crate::tcp::configure_stream(stream.inner()).ok();
                 let reader = InspectReader::new(stream.into_inner(), count_bytes.clone());
                 TokioIo::new(InspectWriter::new(reader, count_bytes))
             })

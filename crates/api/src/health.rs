@@ -15,6 +15,7 @@ use prometheus_client::encoding::text::encode_registry;
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
+use prometheus_client::metrics::info::Info;
 use prometheus_client::registry::Registry;
 use shardnote_health::{Health, Problem, Severity};
 use shardnote_protocol::chain::NetworkId;
@@ -203,13 +204,26 @@ pub fn encode_health_metrics(prefix: &str, health: &Health, refusals: &RefusalLo
         let seconds = ConstCounter::new(Duration::from(time).as_secs_f64());
         registry.register("cpu_seconds", "The CPU time of the process", seconds);
     }
+    registry.register(
+        "tcp_congestion_control",
+        "The algorithm of new connections",
+        Info::new([("algorithm", crate::tcp::probe_congestion_control())]),
+    );
     let mut text = String::new();
     encode_registry(&mut text, &registry).expect("writing to a String cannot fail");
     text
 }
 
-/// Assesses `source` once in each `interval`, and logs when each problem begins and ends.
+/// Warns if the host does not allow BBR. Then assesses `source` once in each `interval`, and logs when
+/// each problem begins and ends.
 pub async fn log_health_changes(source: Arc<impl HealthSource>, interval: Duration) -> Infallible {
+    let algorithm = crate::tcp::probe_congestion_control();
+    if algorithm != "bbr" {
+        tracing::warn!(
+            algorithm,
+            "the host does not allow BBR, so packet loss slows payments more; install deploy/90-shardnote.conf"
+        );
+    }
     let mut previous = Health::default();
     loop {
         tokio::time::sleep(interval).await;

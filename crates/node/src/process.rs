@@ -13,7 +13,7 @@ use crate::{
     membership::Membership,
     server::serve_api,
     start_node, start_services,
-    timing::{CONNECTION_TIMEOUT, MAX_TRANSIENT_DISK_FAILURE, RESTART_DELAY},
+    timing::{MAX_TRANSIENT_DISK_FAILURE, RESTART_DELAY},
     transport::start_network,
 };
 use commonware_macros::select;
@@ -274,8 +274,6 @@ fn run_until_failure(
     let runtime_config = runtime::Config::new()
         .with_worker_threads(config.worker_thread_count.max(1))
         .with_max_blocking_threads(64)
-        .with_tcp_nodelay(Some(true))
-        .with_read_write_timeout(CONNECTION_TIMEOUT)
         .with_storage_directory(runtime_directory.path());
     runtime::Runner::new(runtime_config).start(|context| async move {
         drop(runtime_directory);

@@ -33,7 +33,7 @@ pub(super) fn configure_socket(socket: &TcpStream) -> io::Result<()> {
         (TcpKeepalive::new().with_time(KEEPALIVE_TIMEOUT)).with_interval(KEEPALIVE_INTERVAL);
     SockRef::from(socket).set_tcp_keepalive(&keepalive)?;
     SockRef::from(socket).set_tcp_user_timeout(Some(SEND_TIMEOUT))?;
-    socket.set_nodelay(true)
+    crate::tcp::configure_stream(socket)
 }
 
 /// Raises the process's soft limit of file descriptors to its hard limit, and returns the result.

@@ -11,6 +11,7 @@ mod dials;
 mod handshakes;
 mod resolver;
 mod sockets;
+mod tcp;
 #[cfg(test)]
 mod tests;
 mod version;

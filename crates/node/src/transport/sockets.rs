@@ -1,24 +1,24 @@
 //! The runtime context of the peer network: its own resolver, and sockets that time out only when idle.
 
 use super::{
-    dials::{Dial, DialPauses},
+    dials::{Dial, DialPauses, DialStage},
     resolver::HostResolver,
+    tcp::{SocketListener, bind_listener, dial_address},
 };
 use crate::{
     clock::SteadyContext,
     runtime::{Layer, Layered},
-    timing::CONNECTION_TIMEOUT,
 };
 use commonware_runtime::{
-    Error, IoBufs, Listener, ListenerOf, Network, Resolver, Sink, SinkOf, Stream, StreamOf,
-    tokio::Context,
+    Error, IoBufs, Listener, Network, Resolver, Sink, SinkOf, Stream, StreamOf, tokio::Context,
 };
 use std::{
     io,
     net::{IpAddr, SocketAddr},
+    sync::Arc,
 };
 
-/// Commonware's socket timeout covers a whole call. With calls of this size, a connection that
+/// A socket's timeout covers a whole call. With calls of this size, a connection that
 /// carries 105 kbit/s stays open.
 const CHUNK_SIZE: usize = 64 << 10;
 
@@ -26,7 +26,7 @@ pub(super) type PeerContext = Layered<SteadyContext<Context>, PeerLayer>;
 
 pub(super) struct PeerLayer {
     pub resolver: HostResolver,
-    pub dial_pauses: DialPauses,
+    pub dial_pauses: Arc<DialPauses>,
 }
 
 /// A listener, sink or stream that transfers at most [`CHUNK_SIZE`] bytes in one call.
@@ -39,26 +39,27 @@ impl Layer for PeerLayer {}
 
 impl Resolver for PeerContext {
     async fn resolve(&self, host: &str) -> Result<Vec<IpAddr>, Error> {
-        Ok(self.layer.resolver.resolve_host(host))
+        let addresses = self.layer.resolver.resolve_host(host);
+        self.layer.dial_pauses.record_lookup(host, &addresses);
+        Ok(addresses)
     }
 }
 
 impl Network for PeerContext {
-    type Listener = Chunked<ListenerOf<Context>>;
+    type Listener = Chunked<SocketListener>;
 
     async fn bind(&self, address: SocketAddr) -> Result<Self::Listener, Error> {
-        self.runtime.runtime.bind(address).await.map(Chunked)
+        bind_listener(address).await.map(Chunked)
     }
 
     async fn dial(&self, address: SocketAddr) -> Result<(SinkOf<Self>, StreamOf<Self>), Error> {
-        let attempt = self
+        let mut attempt = self
             .layer
             .dial_pauses
             .start_dial(address)
             .ok_or(Error::ConnectionFailed)?;
-        // The kernel repeats a lost SYN ever more rarely, so a new dial ends a partition sooner.
-        let dial = tokio::time::timeout(CONNECTION_TIMEOUT, self.runtime.runtime.dial(address));
-        let (sink, stream) = dial.await.map_err(|_| Error::Timeout)??;
+        let (sink, stream) = dial_address(address).await?;
+        attempt.stage = DialStage::Connected;
         Ok((Chunked(sink), PeerStream(Chunked(stream), Some(attempt))))
     }
 }
@@ -109,8 +110,8 @@ impl<S: Stream> Stream for Chunked<S> {
 impl<S: Stream> Stream for PeerStream<S> {
     async fn recv(&mut self, length: usize) -> Result<IoBufs, Error> {
         let buffers = self.0.recv(length).await?;
-        if let Some(dial) = self.1.take() {
-            dial.mark_answered();
+        if let Some(mut dial) = self.1.take() {
+            dial.stage = DialStage::Answered;
         }
         Ok(buffers)
     }
