@@ -21,7 +21,9 @@ use shardnote_ledger::{BlockBuilder, ChainState};
 use shardnote_load::simulator::Simulator;
 use shardnote_node::{
     Backlog, EntrySource, NodeHandle, NodeInputs, Parent, PeerId, ServiceInputs, start_services,
-    testing::{Cluster, DEFAULT_LINK, NodeContext, cap_connections, create_runner, list_peers},
+    testing::{
+        Cluster, DEFAULT_LINK, NodeContext, Pauses, cap_connections, create_runner, list_peers,
+    },
 };
 use shardnote_proof::ProvingKey;
 use shardnote_protocol::{
@@ -127,6 +129,8 @@ struct Conditions {
     /// These nodes have no links during `cut_off_ticks`, and get no submissions.
     cut_off_peers: Vec<PeerId>,
     cut_off_ticks: Range<u64>,
+    /// From the start of `cut_off_ticks`, these nodes are paused for 100 of every 200 ms.
+    slow_peers: Vec<PeerId>,
     /// Added to the seed of the scheduler.
     seed_offset: u64,
 }
@@ -206,6 +210,13 @@ fn run_traffic_under(
                 for peer in cut_off_peers {
                     (cluster.set_all_links(*peer, (!is_cut_off).then_some(DEFAULT_LINK))).await;
                 }
+            }
+            for peer in (conditions.slow_peers.iter()).filter(|_| tick_index == cut_off_ticks.start)
+            {
+                cluster.disks[peer].latency.set_pauses(Some(Pauses {
+                    pause_ms: 100,
+                    period_ms: 200,
+                }));
             }
             let submissions = list_submissions(tick_index).into_iter().zip(tick_index..);
             for ((shard, shape, count), node_index) in submissions {
@@ -546,4 +557,43 @@ fn every_transfer_settles_in_time_while_three_nodes_of_each_committee_are_cut_of
         Vec::from_iter((0..4).map(|index| (ShardId(index), Shape::Pay, 4)))
     });
     assert_eq!(count_refused_and_late(&records, 20), (0, 0));
+}
+
+/// The shard has its peak of 320 transfers per second.
+#[test]
+fn a_lost_site_with_a_slow_node_in_each_committee_causes_no_refusal() {
+    let chains = list_chains(1);
+    let list_seats = |indexes: &[u8]| {
+        let peers = chains.iter().flat_map(|chain| list_peers(*chain));
+        Vec::from_iter(peers.filter(|peer| indexes.contains(&peer.index)))
+    };
+    let conditions = Conditions {
+        shard_count: 1,
+        zone_count: 1,
+        cut_off_peers: list_seats(&[0, 4, 8]),
+        cut_off_ticks: 20..120,
+        slow_peers: list_seats(&[2]),
+        ..Conditions::default()
+    };
+    let records = run_traffic_under(conditions, &chains, 160, |_| vec![(SHARD, Shape::Pay, 16)]);
+    assert_eq!(count_refused_and_late(&records, 0), (0, 0));
+}
+
+/// The jump comes while one transfer waits for its seal, which takes half an epoch.
+#[test]
+fn a_jump_in_load_within_the_capacity_causes_no_refusal() {
+    let conditions = Conditions {
+        shard_count: 1,
+        zone_count: 1,
+        ..Conditions::default()
+    };
+    let records = run_traffic_under(conditions, &list_chains(1), 48, |tick_index| {
+        let count = match tick_index {
+            0 | 16 | 32 => 1,
+            40.. => 200,
+            _ => 0,
+        };
+        vec![(SHARD, Shape::Pay, count)]
+    });
+    assert_eq!(count_refused_and_late(&records, 0), (0, 0));
 }

@@ -14,6 +14,7 @@ use bytes::{Bytes, BytesMut};
 use http_body_util::BodyExt;
 use hyper::body::Incoming;
 use tokio::sync::{Notify, OwnedSemaphorePermit};
+use tokio::time::Instant;
 use tonic::{Code, Status};
 use tower::ServiceExt;
 
@@ -25,6 +26,7 @@ use super::quota::ClientQuota;
 use super::relay::find_relayed_quota;
 use super::responses::{ConnectionQuota, ResponseReservation};
 use super::scheduler::Priority;
+use super::shedding::{MAX_WAIT, ReadBacklog, SUBMISSION_PATHS, Shedder};
 use super::web::{answer_preflight, build_cors_headers};
 use crate::session::{CHALLENGE_PATH, SESSION_HEADER};
 use crate::{ApiError, MAX_REQUEST_BYTES};
@@ -48,6 +50,7 @@ pub(super) struct ServerContext {
     pub(super) options: ServerOptions,
     pub(super) clients: ClientTable,
     pub(super) connections: ConnectionTable,
+    pub(super) shedder: Shedder,
 }
 
 /// What the requests of one connection share.
@@ -57,6 +60,7 @@ pub(super) struct ConnectionContext {
     pub(super) backlog: Arc<Backlog>,
     /// Notified when a request starts.
     pub(super) activity: Notify,
+    pub(super) read_backlog: ReadBacklog,
     peer_address: IpAddr,
     /// The quota against whose `client_max_connections` this connection counts.
     owner: Mutex<Option<(Arc<ClientQuota>, OwnedSemaphorePermit)>>,
@@ -71,6 +75,7 @@ impl ConnectionContext {
             server,
             backlog: Backlog::new(),
             activity: Notify::new(),
+            read_backlog: ReadBacklog::default(),
             peer_address,
             owner: Mutex::default(),
             quotas: Mutex::default(),
@@ -80,7 +85,9 @@ impl ConnectionContext {
     pub(super) async fn handle_request(
         self: Arc<Self>,
         request: Request<Incoming>,
+        arrival_time: Instant,
     ) -> Response<Body> {
+        let wait = arrival_time.elapsed();
         self.activity.notify_one();
         let options = &self.server.options;
         // A browser hides a refused preflight from the page, so only the call after it is limited.
@@ -94,7 +101,7 @@ impl ConnectionContext {
             .filter(|value| value.as_bytes().starts_with(b"application/grpc"));
         let result = match self.find_quota(&request) {
             Some(quota) => self
-                .admit_request(request, quota)
+                .admit_request(request, quota, wait)
                 .await
                 .map_err(Status::from),
             None => Err(Status::unauthenticated(
@@ -211,6 +218,7 @@ impl ConnectionContext {
         &self,
         request: Request<Incoming>,
         quota: Arc<ClientQuota>,
+        wait: Duration,
     ) -> Result<Response<Body>, ApiError> {
         let limits = &quota.pool.limits;
         if !PROBE_PATHS.contains(&request.uri().path()) || quota.operator().is_some() {
@@ -243,6 +251,12 @@ impl ConnectionContext {
         .map_err(|_| ApiError::Unreachable {
             detail: format!("the request body took longer than timeout={REQUEST_BODY_TIMEOUT:?}"),
         })??;
+        // The body is read first, because HTTP/2 closes a connection with many reset streams.
+        if SUBMISSION_PATHS.contains(&parts.uri.path())
+            && self.server.shedder.record_wait(wait, Instant::now())
+        {
+            return Err(quota.refuse_request("submission_wait_ms", MAX_WAIT.as_millis() as u32));
+        }
         let quota = self.get_connection_quota(&quota, parts.uri.path());
         let backlog = self.backlog.clone();
         parts.extensions.insert(quota.clone());

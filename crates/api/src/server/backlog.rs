@@ -10,6 +10,8 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
+use super::shedding::ReadBacklog;
+
 use super::quota::{ClientQuota, SMALL_CLIENT_BYTES};
 use crate::MIN_RESPONSE_BYTES_PER_SECOND;
 
@@ -111,7 +113,7 @@ impl Backlog {
 }
 
 /// A socket that reports its writes to a [`Backlog`].
-pub(super) struct WatchedSocket<S>(pub S, pub Arc<Backlog>);
+pub(super) struct WatchedSocket<S>(pub S, pub Arc<Backlog>, pub ReadBacklog);
 
 impl<S: AsyncRead + Unpin> AsyncRead for WatchedSocket<S> {
     fn poll_read(
@@ -119,7 +121,8 @@ impl<S: AsyncRead + Unpin> AsyncRead for WatchedSocket<S> {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.0).poll_read(context, buffer)
+        let Self(socket, _, read_backlog) = &mut *self;
+        read_backlog.poll_read(socket, context, buffer)
     }
 }
 

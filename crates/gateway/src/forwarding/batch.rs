@@ -16,7 +16,7 @@ mod tests;
 
 use std::collections::{BTreeMap, VecDeque};
 
-use shardnote_api::{SubmitErrorCode, SubmitResult};
+use shardnote_api::{SubmitError, SubmitErrorCode, SubmitResult};
 use shardnote_protocol::genesis::COMMITTEE_SIZE;
 use shardnote_protocol::transaction::TrafficClass;
 
@@ -248,6 +248,18 @@ impl Batch {
             .map(|(index, submission)| (index, submission.verdict.into_result()))
             .collect();
         Actions { requests, results }
+    }
+
+    /// Ends the batch. The transactions without a result may still be saved.
+    pub fn refuse_undecided(&mut self) -> Actions {
+        let detail = "the shard is overloaded, and too few of its nodes have answered in time";
+        let refusal = SubmitError::new(SubmitErrorCode::Overloaded, detail);
+        self.awaited_requests.clear();
+        let indexes = std::mem::take(&mut self.submissions).into_keys();
+        Actions {
+            requests: Vec::new(),
+            results: indexes.map(|index| (index, Err(refusal.clone()))).collect(),
+        }
     }
 
     fn create_requests(&mut self, selector: &NodeSelector, now_ms: u64) -> Vec<NodeRequest> {

@@ -100,6 +100,9 @@ pub(super) struct FairQueue<T> {
     epoch_us: u64,
     /// No queue is empty.
     queues: BTreeMap<Source, SourceQueue<T>>,
+    /// Clients' copies of gossiped transactions. The node must verify those anyway, so answering them
+    /// first costs nothing, and they are never overdue.
+    gossiped: VecDeque<(Source, T)>,
     length: usize,
     records: BTreeMap<Source, Record>,
     last_served_source: Source,
@@ -111,6 +114,7 @@ impl<T> FairQueue<T> {
             capacity,
             epoch_us: epoch_ms * 1000,
             queues: BTreeMap::new(),
+            gossiped: VecDeque::new(),
             length: 0,
             records: BTreeMap::new(),
             last_served_source: Source::Peer(0),
@@ -154,7 +158,18 @@ impl<T> FairQueue<T> {
         self.length += 1;
     }
 
-    /// Takes up to [`MAX_BATCH_SIZE`] items, one from each source in turn, and retail first.
+    /// Queues a client's copy of a gossiped transaction, or returns it if `capacity` such copies wait.
+    pub fn push_gossiped(&mut self, source: Source, item: T) -> Result<(), T> {
+        if self.gossiped.len() >= self.capacity {
+            return Err(item);
+        }
+        self.gossiped.push_back((source, item));
+        self.length += 1;
+        Ok(())
+    }
+
+    /// Takes up to [`MAX_BATCH_SIZE`] items: up to half from the gossiped copies, and then one from each
+    /// source in turn, retail first.
     ///
     /// Clients get no turn while the gossip of more peers than can be faulty is old. The node needs
     /// that gossip for its votes, and must not add to what the committee cannot verify.
@@ -175,7 +190,9 @@ impl<T> FairQueue<T> {
                 )
             })
             .collect();
-        let (mut batch, mut bulk_count) = (Vec::new(), 0);
+        let gossiped_count = self.gossiped.len().min(MAX_BATCH_SIZE / 2);
+        let (mut batch, mut bulk_count) =
+            (Vec::from_iter(self.gossiped.drain(..gossiped_count)), 0);
         while batch.len() < MAX_BATCH_SIZE
             && let Some((source, share)) = turns.pop_front()
         {
@@ -195,12 +212,12 @@ impl<T> FairQueue<T> {
         batch
     }
 
-    /// Removes the clients' items that have waited too long. Call it after [`Self::take_batch`], so
-    /// that a node that was only paused refuses nothing that fits one batch.
+    /// Removes the clients' items that have waited too long. Call it only if they do not fit the next
+    /// batch, so that a node that was merely paused refuses nothing.
     pub fn take_overdue(&mut self, now_ms: u64, timeouts: &Timeouts) -> Vec<(Source, T)> {
         let mut overdue = Vec::new();
         for (source, queue) in (self.queues.iter_mut()).filter(|(source, _)| !source.is_peer()) {
-            let record = self.records.entry(*source).or_default();
+            let record = self.records.get(source).copied().unwrap_or_default();
             let max_wait_ms = convert_to_ms(match now_ms < record.overdue_end_ms {
                 true => timeouts.short_verification_wait,
                 false => timeouts.max_verification_wait,
@@ -208,7 +225,6 @@ impl<T> FairQueue<T> {
             let is_overdue = |(entry_ms, _): &mut (u64, T)| *entry_ms + max_wait_ms < now_ms;
             for items in [&mut queue.retail, &mut queue.bulk] {
                 while let Some((_, item)) = items.pop_front_if(is_overdue) {
-                    record.overdue_end_ms = now_ms + convert_to_ms(timeouts.refusal_hold);
                     overdue.push((*source, item));
                 }
             }
@@ -216,6 +232,21 @@ impl<T> FairQueue<T> {
         self.queues.retain(|_, queue| queue.length() > 0);
         self.length -= overdue.len();
         overdue
+    }
+
+    /// Records that an overdue item of `source` was refused.
+    pub fn record_overdue(&mut self, source: Source, now_ms: u64, timeouts: &Timeouts) {
+        let record = self.records.entry(source).or_default();
+        record.overdue_end_ms = now_ms + convert_to_ms(timeouts.refusal_hold);
+    }
+
+    /// Counts the peers' retail items. No peer counts for more than some correct peer has queued.
+    pub fn count_retail_gossip(&self) -> usize {
+        let peers = (self.queues.iter()).filter(|(source, _)| source.is_peer());
+        let mut counts: Vec<_> = peers.map(|(_, queue)| queue.retail.len()).collect();
+        counts.sort_unstable();
+        let max_count = counts.iter().nth_back(MAX_FAULTY_COUNT).unwrap_or(&0);
+        counts.iter().map(|count| count.min(max_count)).sum()
     }
 
     /// Records the verifier's verdict on an item of `source`. If that exhausts the source's budget,
@@ -234,16 +265,21 @@ impl<T> FairQueue<T> {
             return Vec::new();
         }
         let queue = self.queues.remove(&source).unwrap_or_default();
-        self.length -= queue.length();
         let items = queue.retail.into_iter().chain(queue.bulk);
-        items.map(|(_, item)| item).collect()
+        let (copies, others): (VecDeque<_>, _) =
+            (self.gossiped.drain(..)).partition(|(owner, _)| *owner == source);
+        self.gossiped = others;
+        let copies = copies.into_iter().map(|(_, item)| item);
+        let dropped = Vec::from_iter(items.map(|(_, item)| item).chain(copies));
+        self.length -= dropped.len();
+        dropped
     }
 
     fn get_record(&self, source: Source) -> Record {
         self.records.get(&source).copied().unwrap_or_default()
     }
 
-    fn is_over_budget(&self, source: Source, now_ms: u64) -> bool {
+    pub fn is_over_budget(&self, source: Source, now_ms: u64) -> bool {
         self.get_record(source).recovery_time_us > now_ms * 1000 + self.epoch_us
     }
 }
@@ -371,9 +407,35 @@ mod tests {
                 queue.take_overdue(now_ms, &timeouts).len(),
                 take_batch(&mut queue, now_ms).len(),
             ];
+            if is_overdue {
+                queue.record_overdue(source, now_ms, &timeouts);
+            }
             let expected_counts = [is_overdue, !is_overdue].map(usize::from);
             assert_eq!(counts, expected_counts, "now_ms={now_ms}");
         }
+    }
+
+    #[test]
+    fn gossip_of_three_peers_counts_only_as_much_as_that_of_a_fourth() {
+        let mut queue = FairQueue::new(100, 1000);
+        for source in [CLIENT, Source::Peer(0), Source::Peer(1), Source::Peer(2)] {
+            fill_queue(&mut queue, source);
+        }
+        assert_eq!(queue.count_retail_gossip(), 0);
+        (0..5).for_each(|_| queue.push_item(Source::Peer(3), false, 0, ()));
+        assert_eq!(queue.count_retail_gossip(), 20);
+    }
+
+    #[test]
+    fn gossiped_copies_get_half_of_a_batch_and_count_against_the_budget() {
+        let mut queue = FairQueue::new(200, 1000);
+        while queue.push_gossiped(CLIENT, ()).is_ok() {}
+        assert_eq!(queue.take_overdue(5000, &Timeouts::new(1000)).len(), 0);
+        assert_eq!(take_batch(&mut queue, 5000).len(), 64);
+        let drop_counts =
+            (0..=INVALID_PROOF_BUDGET).map(|_| queue.record_verdict(CLIENT, false, 0).len());
+        assert_eq!(drop_counts.sum::<usize>(), 136);
+        assert_eq!(queue.length(), 0);
     }
 
     #[test]

@@ -43,11 +43,12 @@ impl CachedVerifier {
     }
 
     /// Verifies the unknown transactions as one batch, then waits for those that another thread
-    /// is verifying. It blocks the calling thread.
-    pub fn verify_transactions(&self, transactions: &[&Transaction]) -> Verdicts {
-        let digests: Vec<_> = (transactions.iter())
-            .map(|transaction| transaction.compute_full_digest())
-            .collect();
+    /// is verifying. `digests` are their full digests. It blocks the calling thread.
+    pub fn verify_transactions(
+        &self,
+        transactions: &[&Transaction],
+        digests: &[Digest],
+    ) -> Verdicts {
         let mut results = vec![None; transactions.len()];
         let mut miss_count = 0;
         let mut cache = self.cache.lock();

@@ -2,19 +2,50 @@
 //!
 //! They have a low scheduling priority. On saturated processors the backlog then forms in their queue,
 //! where nothing is acknowledged yet, while views, delivery and the refusals themselves stay fast.
+//!
+//! A batch has a fixed cost of about ten proofs, so only what others wait for is *urgent*: a client's
+//! first copy, which this node must gossip. Gossip and backup copies wait longer. They join the next
+//! urgent batch, a leader verifies them before it proposes, and a voter when it sees them in a block.
 
-use super::{
-    Mempool,
-    admission::Candidate,
-    queue::{QueueRefusal, Source},
+use super::Mempool;
+use crate::{
+    runtime::Runtime,
+    timing::{Timeouts, convert_to_ms},
 };
-use crate::runtime::Runtime;
-use std::{sync::Arc, thread, time::SystemTime};
+use std::{
+    sync::Arc,
+    thread,
+    time::{Duration, UNIX_EPOCH},
+};
 
 /// A batch of this size is efficient, and starts without delay.
 const FULL_BATCH_SIZE: usize = 64;
-/// Linux gives a worker about a ninth of the time of a competing thread.
-const NICE_INCREMENT: i32 = 10;
+/// Linux gives a worker about a third of the time of a competing thread.
+const NICE_INCREMENT: i32 = 5;
+
+/// What decides when the next batch starts. All workers share it.
+#[derive(Default)]
+pub(super) struct BatchSchedule {
+    last_start_ms: u64,
+    /// The number of queued transactions, as of the last change.
+    queue_length: usize,
+    has_urgent: bool,
+}
+
+impl BatchSchedule {
+    /// Returns `None` while nothing is queued. An idle node adds no delay.
+    fn get_start_ms(&self, timeouts: &Timeouts) -> Option<u64> {
+        let interval = match self.queue_length {
+            0 => return None,
+            FULL_BATCH_SIZE.. => return Some(0),
+            _ if self.has_urgent || *NO_LAZY => timeouts.verification_interval,
+            _ => timeouts.lazy_verification_interval,
+        };
+        Some(self.last_start_ms + convert_to_ms(interval))
+    }
+}
+static NO_LAZY: std::sync::LazyLock<bool> =
+    std::sync::LazyLock::new(|| std::env::var("ADM_NO_LAZY").is_ok());
 
 /// Linux applies `nice` to the calling thread only.
 #[allow(unsafe_code)]
@@ -36,54 +67,55 @@ impl Mempool {
         });
     }
 
-    /// Verifies batches. A batch that is not full starts one `verification_interval` after the previous
-    /// one, so an idle node adds no delay and a busy one shares the fixed cost of a batch.
     async fn run_worker(&self, context: impl Runtime) {
-        let mut earliest_start = SystemTime::UNIX_EPOCH;
         loop {
-            (self.queue)
-                .wait_for(|queue| (queue.length() > 0).then_some(()))
-                .await;
-            if context.current() < earliest_start {
-                commonware_macros::select! {
-                    _ = self.full_batch_signal.notified() => {},
-                    _ = context.sleep_until(earliest_start) => {},
+            let changed = self.schedule_signal.notified();
+            let start_ms = self.schedule.lock().get_start_ms(&self.timing.timeouts());
+            match start_ms {
+                None => changed.await,
+                Some(start_ms) if start_ms > (self.get_time_ms)() => commonware_macros::select! {
+                    _ = changed => {},
+                    _ = context.sleep_until(UNIX_EPOCH + Duration::from_millis(start_ms)) => {},
+                },
+                Some(_) => {
+                    self.verify_next_batch();
+                    // The runtime can end this task only while it waits.
+                    commonware_runtime::reschedule().await;
                 }
             }
-            let batch = self.take_batch();
-            if !batch.is_empty() {
-                let interval = self.timing.timeouts().verification_interval;
-                earliest_start = context.current() + interval;
-                self.admit_batch(batch);
-                self.signal_full_batch();
-            }
-            // The runtime can end this task only while it waits.
-            commonware_runtime::reschedule().await;
         }
     }
 
-    /// Ends the interval of a waiting worker if a full batch is queued.
-    pub(super) fn signal_full_batch(&self) {
-        if self.queue.read(|queue| queue.length()) >= FULL_BATCH_SIZE {
-            self.full_batch_signal.notify_one();
+    /// Records a change of the queue, and wakes a worker if the next batch now starts earlier.
+    pub(super) fn update_schedule(&self, is_urgent: bool) {
+        let timeouts = self.timing.timeouts();
+        let mut schedule = self.schedule.lock();
+        let old_start_ms = schedule.get_start_ms(&timeouts).unwrap_or(u64::MAX);
+        schedule.queue_length = self.queue.lock().length();
+        schedule.has_urgent = (schedule.has_urgent || is_urgent) && schedule.queue_length > 0;
+        let start_ms = schedule.get_start_ms(&timeouts).unwrap_or(u64::MAX);
+        if start_ms < old_start_ms || start_ms == 0 {
+            self.schedule_signal.notify_one();
         }
     }
 
-    /// Takes the next batch, and refuses what it leaves overdue.
-    fn take_batch(&self) -> Vec<(Source, Candidate)> {
+    /// Pools what waits for a lazy batch. A longer queue is left to the workers, which are taking it.
+    pub(super) fn verify_short_queue(&self) {
+        let queue_length = self.queue.lock().length();
+        if !*NO_LAZY && (1..FULL_BATCH_SIZE).contains(&queue_length) {
+            self.verify_next_batch();
+        }
+    }
+
+    /// Blocks the calling thread. Refuses what the batch leaves overdue.
+    fn verify_next_batch(&self) {
         let (now_ms, timeouts) = ((self.get_time_ms)(), self.timing.timeouts());
-        let (mut batch, overdue) = self.queue.update(|queue| {
-            let batch = queue.take_batch(now_ms, &timeouts);
-            (batch, queue.take_overdue(now_ms, &timeouts))
-        });
-        for (source, candidate) in overdue {
-            if self.is_gossiped(&candidate) {
-                batch.push((source, candidate));
-            } else {
-                self.record_refusal(QueueRefusal::Overdue.limit_name(), source);
-                candidate.send_result(Err(QueueRefusal::Overdue.into()));
-            }
+        let batch = self.queue.lock().take_batch(now_ms, &timeouts);
+        self.schedule.lock().last_start_ms = now_ms;
+        self.refuse_overdue(now_ms);
+        self.update_schedule(false);
+        if !batch.is_empty() {
+            self.admit_batch(batch);
         }
-        batch
     }
 }

@@ -3,7 +3,6 @@
 use super::*;
 use SubmitErrorCode::{Invalid, Overloaded, Unavailable};
 use TrafficClass::{Bulk, Retail};
-use shardnote_api::SubmitError;
 
 /// The delay of a node's answer, and the answer.
 type Node = (u64, Result<(), SubmitErrorCode>);

@@ -217,7 +217,7 @@ impl Stage {
         }
         // Between blocks, work also waits for a parent's progress message, and for a seal.
         let high_age = match self.tier {
-            Tier::Shard => timeouts.high_age * 5 / 4,
+            Tier::Shard => timeouts.high_age,
             Tier::Zone => timeouts.high_age * 3 / 2,
             Tier::Root => timeouts.high_age * 5 / 2,
         };
