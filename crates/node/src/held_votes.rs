@@ -3,19 +3,19 @@
 use crate::membership::PeerId;
 use std::collections::BTreeMap;
 
-/// By the committee index of the sender, the number of its votes and the last one, encoded and
-/// unverified.
+/// By the committee index of the sender, the number of its votes for current views, and its last vote,
+/// encoded and unverified.
 #[derive(Default)]
 pub(crate) struct HeldVotes(BTreeMap<u8, (u64, Vec<u8>)>);
 
 impl HeldVotes {
-    pub fn record_vote(&mut self, sender: PeerId, vote: &[u8]) {
+    pub fn record_vote(&mut self, sender: PeerId, vote: &[u8], is_current: bool) {
         let entry = self.0.entry(sender.index).or_default();
-        *entry = (entry.0 + 1, vote.to_vec());
+        *entry = (entry.0 + u64::from(is_current), vote.to_vec());
     }
 
     /// Repeated votes count.
-    pub fn count_received_votes(&self, peer: PeerId) -> u64 {
+    pub fn count_current_votes(&self, peer: PeerId) -> u64 {
         self.0.get(&peer.index).map_or(0, |(count, _)| *count)
     }
 

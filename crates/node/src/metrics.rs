@@ -95,6 +95,7 @@ pub(crate) struct ViewMetrics {
     pub view_duration: Histogram,
     pub view_timeout_ms: Gauge,
     pub backoff_ms: Gauge,
+    pub overdue_views: Counter,
     pub expired_views: Counter,
 }
 
@@ -108,7 +109,8 @@ impl ViewMetrics {
             ),
             view_timeout_ms: context.gauge("view_timeout_ms", "Allowed once a block is due"),
             backoff_ms: context.gauge("backoff_ms", "The delay that the timeouts allow for"),
-            expired_views: context.counter("expired_views", "Exceeded view_timeout_ms"),
+            overdue_views: context.counter("overdue_views", "Timed out on this node"),
+            expired_views: context.counter("expired_views", "Timed out on a quorum"),
         }
     }
 }

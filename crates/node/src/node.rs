@@ -175,6 +175,7 @@ pub fn start_node<E: Runtime, S, F: Display>(
         certificate_requests: open_channel(ChannelId::CertificateRequests, None),
         blocks: open_channel(ChannelId::Blocks, None),
         block_requests: open_channel(ChannelId::BlockRequests, None),
+        timeout_notices: open_channel(ChannelId::TimeoutNotices, None),
         blocker,
     };
 

@@ -37,6 +37,7 @@ struct Contents {
     tip: Tip,
     /// The newest first.
     local_sync_times: [Duration; 3],
+    local_sync_start: Option<SystemTime>,
     reports: BTreeMap<PeerId, PeerReport>,
     process_ids: [u64; COMMITTEE_SIZE],
     barred_views: [u64; COMMITTEE_SIZE],
@@ -58,6 +59,7 @@ impl PeerTable {
             process_ids: [0; COMMITTEE_SIZE],
             barred_views: [0; COMMITTEE_SIZE],
             local_sync_times: Default::default(),
+            local_sync_start: None,
             reports: (peers.into_iter().map(|peer| (peer, create_report(peer)))).collect(),
         }))
     }
@@ -79,8 +81,18 @@ impl PeerTable {
         durations[1]
     }
 
+    /// When the running sync of the local log began.
+    pub(crate) fn local_sync_start(&self) -> Option<SystemTime> {
+        self.0.read(|contents| contents.local_sync_start)
+    }
+
+    pub(crate) fn set_local_sync_start(&self, start_time: Option<SystemTime>) {
+        (self.0).update(|contents| contents.local_sync_start = start_time);
+    }
+
     pub(crate) fn record_local_sync(&self, duration: Duration) {
         self.0.update(|contents| {
+            contents.local_sync_start = None;
             contents.local_sync_times.rotate_right(1);
             contents.local_sync_times[0] = duration;
         });

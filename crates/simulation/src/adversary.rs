@@ -177,6 +177,9 @@ impl Adversary {
         if strategy == Strategy::Censoring {
             return self.censor_packets(packets, block);
         }
+        if strategy == Strategy::Stalling && first.channel == ChannelId::TimeoutNotices {
+            return;
+        }
         let state = &mut *self.state.lock();
         // In an attack the adversary alone decides which block each node votes for.
         if first.channel == ChannelId::Votes {

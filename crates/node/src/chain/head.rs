@@ -3,9 +3,7 @@
 use crate::watch::Watch;
 use borsh::{BorshDeserialize, BorshSerialize};
 use shardnote_ledger::{ChainState, ReadError, StateReader};
-use shardnote_protocol::{
-    block::Block, certificate::Certificate, digest::Digest, encoding::get_encoded_size,
-};
+use shardnote_protocol::{certificate::Certificate, digest::Digest};
 use shardnote_store::{EntryIterator, Store, StoreError, StoreReader, Table};
 use std::{ops::Bound, sync::Arc};
 
@@ -22,8 +20,6 @@ pub struct Head {
     pub digest: Digest,
     /// The certificate of this very block; `None` only at height 0.
     pub certificate: Option<Certificate>,
-    /// The encoded size of the block.
-    pub(crate) block_size: usize,
     snapshot: Box<dyn StoreReader>,
     failure: Arc<Failure>,
 }
@@ -43,17 +39,11 @@ impl Failure {
 }
 
 impl Head {
-    pub(super) fn new(
-        record: HeadRecord,
-        block: &Block,
-        store: &dyn Store,
-        failure: &Arc<Failure>,
-    ) -> Arc<Self> {
+    pub(super) fn new(record: HeadRecord, store: &dyn Store, failure: &Arc<Failure>) -> Arc<Self> {
         Arc::new(Self {
             digest: record.state.header.compute_digest(),
             state: Arc::new(record.state),
             certificate: record.certificate,
-            block_size: get_encoded_size(block),
             snapshot: store.create_snapshot(),
             failure: failure.clone(),
         })

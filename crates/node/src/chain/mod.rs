@@ -133,13 +133,10 @@ impl FinalizedChain {
             })?;
         history.raise_head(&record.state.header);
         migrate_archive(&*store, std::slice::from_ref(&history))?;
-        // Only its size is needed, as an estimate.
-        let head_block = history.read_block(record.state.header.height);
-        let head_block = head_block.unwrap_or_else(|| block.clone());
         let failure = Arc::default();
         Ok(Self(Arc::new(Shared {
             genesis_block: Arc::new(block),
-            head: Watch::new(Head::new(record, &head_block, &*store, &failure)),
+            head: Watch::new(Head::new(record, &*store, &failure)),
             history,
             write_lock: Mutex::default(),
             has_state: AtomicBool::new(store.get(Table::Metadata, INSTALLING_KEY)?.is_none()),

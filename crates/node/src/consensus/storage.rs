@@ -51,6 +51,7 @@ struct Backing {
 /// Never returns after a failure, which stops the node through [`Log::wait_for_failure`].
 async fn sync_log(context: impl Runtime, log: Arc<Log>, peers: Arc<PeerTable>) {
     let start_time = context.current();
+    peers.set_local_sync_start(Some(start_time));
     if run_blocking(&context, move || log.sync_changes())
         .await
         .is_err()

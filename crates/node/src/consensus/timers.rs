@@ -2,7 +2,8 @@
 //!
 //! Commonware has no interface for a timeout that changes. So its configuration gets a *placeholder*
 //! for each: a duration far longer than any real one. The runtime context recognizes a sleep until
-//! such a deadline, and ends it when the policy's timeout has passed instead.
+//! such a deadline, and ends it when the policy's timeout has passed, or when the node has decided to
+//! nullify its view.
 //!
 //! This relies on one behavior of the pinned release: simplex's voter and the resolver treat the end
 //! of their sleep as the timeout, without reading the clock again. The cluster tests
@@ -12,7 +13,7 @@
 use super::progress::{Deadline, Progress};
 use crate::{
     runtime::{ClockLayer, Layer, Layered, Runtime},
-    timing::{Observation, Timeouts, Timing},
+    timing::{Timeouts, Timing},
     watch::Watch,
 };
 use commonware_macros::select;
@@ -51,16 +52,6 @@ impl Timer {
         };
         Self::ALL.into_iter().find(is_near)
     }
-
-    fn select_timeout(self, timeouts: &Timeouts) -> Duration {
-        match self {
-            Self::Fetch => timeouts.fetch,
-            Self::BlockFetch => timeouts.block_fetch,
-            Self::NullifyRetry => timeouts.nullify_retry,
-            Self::Leader => timeouts.leader,
-            Self::Certification => timeouts.certification,
-        }
-    }
 }
 
 pub(super) struct Timers<E> {
@@ -97,38 +88,25 @@ impl<E: Runtime> Timers<E> {
     }
 
     async fn wait_for_timeout(self: Arc<Self>, timer: Timer, start_time: SystemTime) {
-        let select_timeout = |timeouts: &Timeouts| timer.select_timeout(timeouts);
-        let sleep = (self.timing).sleep_from(&self.clock, start_time, select_timeout);
-        if matches!(timer, Timer::Fetch | Timer::BlockFetch) {
-            return sleep.await;
-        }
-        let is_retry = timer == Timer::NullifyRetry;
-        let is_expired = |progress: &Progress| match progress.deadline {
-            Deadline::Permitted => Some(()),
-            Deadline::Expired if !is_retry => Some(()),
-            _ => None,
+        let sleep = |select_timeout: fn(&Timeouts) -> Duration| {
+            (self.timing).sleep_from(&self.clock, start_time, select_timeout)
         };
-        select! {
-            _ = sleep => {},
-            _ = self.progress.wait_for(is_expired) => {},
-        }
-        // A node that has voted to nullify no longer votes to notarize, so it would end its own wait.
-        let find_vote_time = |progress: &Progress| {
-            (progress.delayed_vote).filter(|(view, _)| *view == progress.position.view)
+        let wait_for_deadline = |deadlines: &'static [Deadline]| {
+            (self.progress)
+                .wait_for(|progress| deadlines.contains(&progress.deadline).then_some(()))
         };
-        if let Some((_, vote_time)) = self.progress.read(find_vote_time) {
-            (self
-                .timing
-                .sleep_from(&self.clock, vote_time, |timeouts| timeouts.view))
-            .await;
+        match timer {
+            Timer::Fetch => return sleep(|timeouts| timeouts.fetch).await,
+            Timer::BlockFetch => return sleep(|timeouts| timeouts.block_fetch).await,
+            Timer::Leader | Timer::Certification => {
+                wait_for_deadline(&[Deadline::Expired, Deadline::Permitted]).await;
+            }
+            Timer::NullifyRetry => select! {
+                _ = sleep(|timeouts| timeouts.nullify_retry) => {},
+                _ = wait_for_deadline(&[Deadline::Permitted]) => {},
+            },
         }
-        let (previous, view) = self.progress.update(|progress| {
-            let previous = std::mem::replace(&mut progress.deadline, Deadline::Delivered);
-            (previous, progress.position.view)
-        });
-        if previous == Deadline::Open && !is_retry {
-            self.timing.record_observation(Observation::Expiry { view });
-        }
+        (self.progress).update(|progress| progress.deadline = Deadline::Delivered);
     }
 }
 
@@ -143,7 +121,7 @@ mod tests {
             let longest = Timeouts::with_backoff(epoch_ms, healthy.max_backoff, Duration::ZERO);
             for timer in Timer::ALL {
                 let pauses = [0, 63, 200, 300 * 365 * 86_400].map(Duration::from_secs);
-                for elapsed in pauses.into_iter().chain([timer.select_timeout(&longest)]) {
+                for elapsed in pauses.into_iter().chain([longest.block_fetch]) {
                     let remaining = timer.get_placeholder(&healthy) - elapsed;
                     assert_eq!(Timer::from_remaining(remaining, &longest), Some(timer));
                 }

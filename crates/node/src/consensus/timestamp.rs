@@ -6,22 +6,17 @@
 //! however late they are. Checks against local knowledge therefore belong before the notarize vote. A
 //! notarized block has passed them on at least four honest nodes.
 
-use super::{Digest, MarshalMailbox, ViewContext, pending::PendingBlocks, progress::Progress};
+use super::{Digest, MarshalMailbox, ViewContext, pending::PendingBlocks};
 use crate::{
     replica::Replica,
     runtime::{Runtime, get_time_ms},
-    watch::Watch,
 };
 use commonware_consensus::{
     Automaton, CertifiableAutomaton, marshal::core::DigestFallback, types::Round,
 };
 use commonware_macros::select;
 use commonware_utils::channel::oneshot;
-use shardnote_protocol::{
-    block::Block,
-    genesis::{COMMITTEE_SIZE, MAX_FAULTY_COUNT},
-    recovery::RecoveryEntry,
-};
+use shardnote_protocol::{block::Block, recovery::RecoveryEntry};
 use std::sync::Arc;
 
 /// Returns whether the node votes to notarize `block`, and logs it if so. `is_valid` is the result of
@@ -30,7 +25,6 @@ pub(super) async fn decide_notarize_vote(
     context: &impl Runtime,
     replica: &Replica,
     pending: &PendingBlocks,
-    progress: &Watch<Progress>,
     block: &Block,
     is_valid: bool,
 ) -> bool {
@@ -41,9 +35,7 @@ pub(super) async fn decide_notarize_vote(
     let parent_ms = parent.map(|branch| branch.state().header.context.timestamp_ms);
     let follows_parent = parent_ms.is_some_and(|time_ms| time_ms < proposed.timestamp_ms);
     let delay = timeouts.get_vote_delay(proposed.timestamp_ms, now_ms);
-    let vote_time_ms = now_ms.saturating_add(delay.as_millis() as u64);
-    let is_current =
-        timeouts.is_timestamp_current(proposed.timestamp_ms, vote_time_ms, follows_parent);
+    let is_current = timeouts.is_timestamp_current(proposed.timestamp_ms, now_ms, follows_parent);
     if is_valid {
         replica
             .chain
@@ -59,10 +51,6 @@ pub(super) async fn decide_notarize_vote(
         );
     }
     if is_current && !delay.is_zero() {
-        if is_vote_indispensable(replica, proposed.leader_index) {
-            let delayed_vote = Some((proposed.view, context.current() + delay));
-            progress.update(|progress| progress.delayed_vote = delayed_vote);
-        }
         context.sleep(delay).await;
     }
     let mut proofs = block.body.list_cited_proofs().into_iter();
@@ -85,22 +73,12 @@ pub(super) async fn decide_notarize_vote(
     may_vote
 }
 
-/// Whether three members other than the leader are unreachable. No quorum is then left without this
-/// node, and the leader is correct, so ending its view early gains nothing.
-fn is_vote_indispensable(replica: &Replica, leader_index: u8) -> bool {
-    let unreachable_indexes = (0..COMMITTEE_SIZE as u8)
-        .filter(|index| ![replica.membership.local_peer.index, leader_index].contains(index))
-        .filter(|index| replica.timing.is_unreachable(*index));
-    unreachable_indexes.count() >= MAX_FAULTY_COUNT
-}
-
 pub(super) struct TimestampCheck<E, A> {
     pub context: Arc<E>,
     pub automaton: A,
     pub marshal: MarshalMailbox,
     pub replica: Arc<Replica>,
     pub pending: Arc<PendingBlocks>,
-    pub progress: Arc<Watch<Progress>>,
 }
 
 impl<E, A: Clone> Clone for TimestampCheck<E, A> {
@@ -111,7 +89,6 @@ impl<E, A: Clone> Clone for TimestampCheck<E, A> {
             marshal: self.marshal.clone(),
             replica: self.replica.clone(),
             pending: self.pending.clone(),
-            progress: self.progress.clone(),
         }
     }
 }
@@ -132,7 +109,6 @@ impl<E: Runtime, A: Automaton<Context = ViewContext, Digest = Digest>> Automaton
         let verdict = self.automaton.verify(view, digest).await;
         let (mut sender, receiver) = oneshot::channel();
         let (replica, pending) = (self.replica.clone(), self.pending.clone());
-        let progress = self.progress.clone();
         let context = self.context.child("timestamp_check");
         context.spawn(move |context| async move {
             let results = select! {
@@ -144,8 +120,7 @@ impl<E: Runtime, A: Automaton<Context = ViewContext, Digest = Digest>> Automaton
             };
             let block = &block.inner().block;
             let may_vote =
-                decide_notarize_vote(&context, &replica, &pending, &progress, block, is_valid)
-                    .await;
+                decide_notarize_vote(&context, &replica, &pending, block, is_valid).await;
             sender.send(may_vote).ok();
         });
         receiver

@@ -44,8 +44,13 @@ impl Tap for VoteTap {
     }
 
     fn observe_inbound(&self, sender: PeerId, message: &Bytes) {
-        if Vote::decode(message.clone()).is_ok() {
-            self.held_votes.lock().record_vote(sender, message);
+        if let Ok(vote) = Vote::decode(message.clone()) {
+            // Rule TIME-1: a vote for another view helps no quorum.
+            let own_view = self.log.read_votes(|votes| votes.last_view());
+            let is_current = own_view.is_none_or(|view| view.abs_diff(vote.view().get()) <= 1);
+            self.held_votes
+                .lock()
+                .record_vote(sender, message, is_current);
         }
     }
 }

@@ -87,6 +87,8 @@ pub(crate) struct PeerStatus {
     pub sync_time_us: u64,
     /// By seat, the random id of the process that answers the peer's polls; 0 if none does.
     pub process_ids: [u64; COMMITTEE_SIZE],
+    /// The peer's clock.
+    pub time_ms: u64,
 }
 
 /// Rule START-1: the answer of a witness.

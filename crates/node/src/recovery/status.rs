@@ -9,6 +9,7 @@ use crate::{
     NodeError, Phase, consensus::find_uncovered_vote, membership::PeerId, replica::Replica,
     runtime::Runtime, timing::PollSample,
 };
+use commonware_utils::SystemTimeExt;
 use futures::{StreamExt, TryStreamExt, stream::FuturesUnordered};
 use shardnote_protocol::{
     certificate::HeaderProof,
@@ -95,6 +96,7 @@ pub(super) fn answer_status(
         has_full_history: chain.has_full_history(),
         sync_time_us: replica.peers.local_sync_time().as_micros() as u64,
         process_ids: list_process_ids(replica, now),
+        time_ms: now.epoch_millis(),
     })
 }
 
@@ -171,7 +173,10 @@ impl<E: Runtime> Recovery<E> {
             peer_index: peer.index,
             round_trip,
             sync_time,
-            vote_count: replica.held_votes.lock().count_received_votes(peer),
+            vote_count: replica.held_votes.lock().count_current_votes(peer),
+            clock_lead: Duration::from_millis(
+                (status.time_ms).saturating_sub(self.context.current().epoch_millis()),
+            ),
         };
         replica.timing.record_poll(sample, self.context.current());
         if let Some(bytes) = &status.held_vote {

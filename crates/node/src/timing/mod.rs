@@ -7,6 +7,7 @@ mod policy;
 mod polls;
 #[cfg(test)]
 mod settlement;
+mod sizes;
 mod timeouts;
 mod timestamps;
 mod views;
@@ -23,6 +24,7 @@ use crate::watch::Watch;
 use commonware_macros::select;
 use commonware_runtime::Clock;
 use policy::Policy;
+use shardnote_protocol::chain::ChainId;
 use std::{
     sync::Arc,
     time::{Duration, SystemTime},
@@ -106,9 +108,9 @@ impl Timing {
         self.0.read(|state| state.policy.is_unreachable(peer_index))
     }
 
-    /// See [`Policy::get_growth_percent`].
-    pub(crate) fn get_growth_percent(&self) -> usize {
-        self.0.read(|state| state.policy.get_growth_percent())
+    /// See [`Policy::get_size_limit`].
+    pub(crate) fn get_size_limit(&self, chain: ChainId) -> usize {
+        self.0.read(|state| state.policy.get_size_limit(chain))
     }
 }
 

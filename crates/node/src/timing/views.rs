@@ -29,7 +29,7 @@ impl ViewEstimator {
 
     pub fn record_duration(&mut self, view: u64, duration: Duration, healthy: &Timeouts) {
         // A view that spans a partition says nothing about the next ones.
-        let duration = duration.min(self.get_view_timeout(healthy).max(healthy.certification));
+        let duration = duration.min(self.get_view_timeout(healthy).max(healthy.slow_view));
         self.durations[get_rotation_index(view)] = duration;
         // An expired view often yields no sample, so the first view that completes supplies one.
         if !self.escalated_timeout.is_zero() {
@@ -42,10 +42,16 @@ impl ViewEstimator {
 
     pub fn record_expiry(&mut self, view: u64, healthy: &Timeouts) {
         self.has_expired[get_rotation_index(view)] = true;
-        if self.has_expired.iter().filter(|flag| **flag).count() > MAX_FAULTY_COUNT {
+        if self.count_failed_honest_leaders() > 0 {
             let longer_timeout = self.get_view_timeout(healthy) * 3 / 2;
-            self.escalated_timeout = longer_timeout.max(healthy.certification);
+            self.escalated_timeout = longer_timeout.max(healthy.slow_view);
         }
+    }
+
+    /// Returns at least how many honest leaders have had a view expire since the last finalization.
+    pub fn count_failed_honest_leaders(&self) -> usize {
+        let leader_count = self.has_expired.iter().filter(|flag| **flag).count();
+        leader_count.saturating_sub(MAX_FAULTY_COUNT)
     }
 
     pub fn record_finalization(&mut self) {
@@ -54,6 +60,6 @@ impl ViewEstimator {
 }
 
 /// Views with the same index have the same leader.
-fn get_rotation_index(view: u64) -> usize {
+pub(super) fn get_rotation_index(view: u64) -> usize {
     (view % COMMITTEE_SIZE as u64) as usize
 }

@@ -42,10 +42,11 @@ pub enum ChannelId {
     Recovery = 5,
     Gossip = 6,
     Delivery = 7,
+    TimeoutNotices = 8,
 }
 
 impl ChannelId {
-    pub const ALL: [Self; 8] = [
+    pub const ALL: [Self; 9] = [
         Self::Votes,
         Self::Certificates,
         Self::CertificateRequests,
@@ -54,6 +55,7 @@ impl ChannelId {
         Self::Recovery,
         Self::Gossip,
         Self::Delivery,
+        Self::TimeoutNotices,
     ];
 
     /// Returns the message rate per peer. The inbound queue holds one burst for each peer.
@@ -69,6 +71,7 @@ impl ChannelId {
     const fn get_max_inbound_byte_count(self, is_own_committee: bool) -> usize {
         match (self, is_own_committee) {
             (Self::Votes | Self::Certificates | Self::CertificateRequests, true) => 256 << 10,
+            (Self::TimeoutNotices, true) => 16 << 10,
             (Self::Delivery, _) | (_, true) => 8 << 20,
             // The announcement of 32 key changes.
             (Self::Recovery, false) => 64 << 10,

@@ -31,6 +31,7 @@ pub fn assert_entries_match_head(shard: &Shard, index: u8) {
 #[test]
 fn catches_up_after_short_and_long_partitions() {
     run_shard(18, async |shard| {
+        shard.wait_for_progress().await;
         for partition_ms in [600, 12_000] {
             shard.cluster.set_all_links(get_peer(NODE), None).await;
             shard.run_load(partition_ms).await;

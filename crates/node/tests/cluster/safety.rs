@@ -456,16 +456,24 @@ fn a_parent_records_no_change_that_no_vote_names() {
     }
 }
 
-/// Rule LOG-4. No finalize vote arrives, so each view adds a notarized block.
+/// Rule LOG-7. No finalize vote arrives, so each view adds a notarized block. In the second case the
+/// quorum then needs a node that has restarted.
 #[test]
-#[should_panic(expected = "the log keeps growing")]
 fn the_log_stops_growing_while_views_advance_without_a_finalization() {
+    for restarts_node in [false, true] {
+        check_log_without_finalize_votes(restarts_node);
+    }
+}
+
+fn check_log_without_finalize_votes(restarts_node: bool) {
     run_shard(85, async |shard| {
         shard.crash_nodes(0..10).await;
+        let loses_votes = Arc::new(AtomicBool::new(true));
         for peer in list_peers(SHARD) {
+            let loses_votes = loses_votes.clone();
             let start = shard.cluster.start_modified_node(peer, |inputs| {
-                alter_messages(inputs, ChannelId::Votes, |vote| {
-                    vote[0] != FINALIZE_VOTE_TAG
+                alter_messages(inputs, ChannelId::Votes, move |vote| {
+                    vote[0] != FINALIZE_VOTE_TAG || !loses_votes.load(Ordering::Relaxed)
                 })
             });
             start.await;
@@ -476,5 +484,13 @@ fn the_log_stops_growing_while_views_advance_without_a_finalization() {
         let page_count = count_pages();
         shard.sleep_ms(30_000).await;
         assert_eq!(count_pages(), page_count, "the log keeps growing");
+
+        if restarts_node {
+            shard.crash_nodes(0..4).await;
+            shard.start_nodes([0]).await;
+        }
+        loses_votes.store(false, Ordering::Relaxed);
+        let elapsed_ms = shard.wait_for_progress().await;
+        assert!(elapsed_ms < 6000, "elapsed_ms={elapsed_ms}");
     });
 }

@@ -1,8 +1,8 @@
-//! Slow syncs on a node that the quorum needs, and timeouts that outlast their cause.
+//! Pauses and slow syncs of a node that the quorum needs, and timeouts that outlast their cause.
 
 use crate::support::{Shard, get_peer, run_shard, run_stopped_shard};
 use futures::{StreamExt, future::ready, stream::empty};
-use shardnote_node::{ChannelId, NodeInputs};
+use shardnote_node::{ChannelId, NodeInputs, testing::Pauses};
 use std::sync::{
     Arc, OnceLock,
     atomic::{AtomicBool, Ordering},
@@ -18,6 +18,7 @@ fn measure_stalls(min_stall_ms: u64) -> (u64, u128) {
         // The ends of the stalls cover the interval of the status poll.
         let stall_ms = min_stall_ms + 140 * u64::from(success_count);
         run_shard(70, async |shard| {
+            shard.wait_for_progress().await;
             shard.crash_nodes([2, 5, 8]).await;
             shard.run_load(1500).await;
             let disk = &shard.cluster.disks[&get_peer(NODE)];
@@ -141,9 +142,8 @@ fn a_disk_that_turns_slow_does_not_halt_a_chain_with_3_nodes_that_only_answer_po
     check_slow_disk_with_withheld_votes(false);
 }
 
-/// Rule TIME-1 takes the three Byzantine nodes for members of the quorum.
+/// Rule TIME-1.
 #[test]
-#[should_panic(expected = "the chain halts")]
 fn a_disk_that_turns_slow_does_not_halt_a_chain_with_3_nodes_that_repeat_an_old_vote() {
     check_slow_disk_with_withheld_votes(true);
 }
@@ -194,4 +194,44 @@ fn a_long_timeout_does_not_keep_a_view_open_that_cannot_be_finalized() {
         gaps_ms.iter().all(|gap_ms| *gap_ms < 3000),
         "gaps_ms={gaps_ms:?}"
     );
+}
+
+/// Rules TIME-5 to TIME-7. The quorum needs a node that runs for 30 ms of every 330, and a shard is
+/// offered 600 transactions, or 750 kB, per second.
+#[test]
+fn a_paused_voter_costs_no_block_and_no_capacity() {
+    run_shard(73, async |shard| {
+        let dead_indexes = [0, 4, 8];
+        shard.wait_for_progress().await;
+        shard.crash_nodes(dead_indexes).await;
+        shard.run_load(1000).await;
+        let (pause_ms, period_ms) = (300, 330);
+        let latency = shard.cluster.disks[&get_peer(2)].latency.clone();
+        latency.set_pauses(Some(Pauses {
+            pause_ms,
+            period_ms,
+        }));
+        let (first_height, mut max_backlog) = (shard.get_height(1) + 1, 0);
+        for _ in 0..120 {
+            for _ in 0..29 {
+                let transaction = shard.create_transaction();
+                shard.source.submit_transaction(transaction);
+            }
+            shard.run_load(50).await;
+            max_backlog = max_backlog.max(shard.source.transactions.lock().len());
+        }
+        assert!(max_backlog < 900, "max_backlog={max_backlog}");
+
+        let chain = shard.get_chain(1);
+        for height in first_height..=shard.get_height(1) {
+            let proof = chain.read_header_proof(height).unwrap();
+            let context = proof.header.context;
+            let mut skipped_views = context.parent_view + 1..context.view;
+            assert!(
+                proof.descendants.is_empty()
+                    && skipped_views.all(|view| dead_indexes.contains(&((view % 10) as u8))),
+                "the view of a live leader was nullified: context={context:?}"
+            );
+        }
+    });
 }

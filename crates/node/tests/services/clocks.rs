@@ -159,9 +159,8 @@ fn settles_in_time_with_opposite_clock_errors() {
     }
 }
 
-/// Known issue: each vote of the slow node waits for almost half an epoch.
+/// Rule TIME-8.
 #[test]
-#[should_panic(expected = "late: settlement_ms=")]
 fn settles_in_time_with_opposite_clock_errors_at_the_limit() {
     assert_settlement_with_opposite_errors(490);
 }

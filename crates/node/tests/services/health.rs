@@ -74,7 +74,7 @@ fn nodes_that_only_claim_to_vote_do_not_count() {
 }
 
 #[test]
-fn nodes_that_vote_after_a_wait_for_the_timestamp_count_as_voting() {
+fn nodes_with_tolerated_opposite_clock_errors_count_as_voting() {
     run_standard_network(&[SHARD], async |network| {
         let peers = Vec::from_iter(list_peers(SHARD));
         reboot_with_error(network, &peers[..4], -300).await;
@@ -86,7 +86,7 @@ fn nodes_that_vote_after_a_wait_for_the_timestamp_count_as_voting() {
 
 #[test]
 fn nodes_with_wrong_clocks_do_not_count_as_voting() {
-    for error_ms in [-3000, -1000, 3300] {
+    for error_ms in [-3000, -1020, 3300] {
         run_standard_network(&[SHARD], async |network| {
             let peers = FAULTY_INDEXES.map(get_shard_peer);
             reboot_with_error(network, &peers, error_ms).await;
