@@ -160,8 +160,8 @@ fn the_root_is_due_by_the_age_of_its_reports() {
     };
     let (first_ms, backlog) = append_report(None, 0);
     let due_ms = first_ms + 1000;
-    assert_eq!(backlog, Backlog::Seal { due_ms });
-    assert_eq!(append_report(None, 0).1, Backlog::Seal { due_ms });
+    assert_eq!(backlog, Backlog::Timed { due_ms });
+    assert_eq!(append_report(None, 0).1, Backlog::Timed { due_ms });
 
     let mut batch: BatchHeader = borsh::BorshDeserialize::deserialize(&mut &[0; 1024][..]).unwrap();
     batch.timestamp_ms = first_ms + 3000;
@@ -169,26 +169,26 @@ fn the_root_is_due_by_the_age_of_its_reports() {
     let arrival_ms = due_ms - 200;
     assert_eq!(
         append_report(Some(batch), arrival_ms).1,
-        Backlog::Seal { due_ms }
+        Backlog::Timed { due_ms }
     );
 
     // An overdue batch waits until the oldest report has been collected, unless the seal is full.
     batch.timestamp_ms = arrival_ms - 1000;
-    let due_ms = arrival_ms + 150;
+    let due_ms = arrival_ms + 185;
     assert_eq!(
         append_report(Some(batch), arrival_ms + 10).1,
-        Backlog::Seal { due_ms }
+        Backlog::Timed { due_ms }
     );
     batch.timestamp_ms = arrival_ms - 1400;
     let due_ms = arrival_ms + 100;
     assert_eq!(
         append_report(Some(batch), arrival_ms + 15).1,
-        Backlog::Seal { due_ms }
+        Backlog::Timed { due_ms }
     );
     batch.contents.transfer_count = 2048;
     assert_eq!(
         append_report(Some(batch), arrival_ms + 20).1,
-        Backlog::Seal { due_ms: 0 }
+        Backlog::Timed { due_ms: arrival_ms }
     );
 }
 
@@ -203,10 +203,10 @@ fn buffers_only_reports_that_skip_and_repeat_no_batch() {
         ((1, 0, false), 0, Backlog::Status),
         ((5, 2, true), 0, Backlog::Status),
         ((4, 1, false), 0, Backlog::Status),
-        ((3, 1, true), 1, Backlog::Entries),
-        ((3, 1, true), 0, Backlog::Entries),
-        ((5, 2, true), 1, Backlog::Entries),
-        ((9, 2, false), 1, Backlog::Entries),
+        ((3, 1, true), 1, Backlog::Timed { due_ms: 25 }),
+        ((3, 1, true), 0, Backlog::Timed { due_ms: 25 }),
+        ((5, 2, true), 1, Backlog::Timed { due_ms: 25 }),
+        ((9, 2, false), 1, Backlog::Timed { due_ms: 25 }),
     ];
     for ((height, batch_count, has_batch), expected_count, expected_backlog) in rows {
         let report = zone.create_report(SHARD, height, batch_count, has_batch);

@@ -5,6 +5,7 @@
 
 mod policy;
 mod polls;
+mod seals;
 #[cfg(test)]
 mod settlement;
 mod sizes;
@@ -14,6 +15,10 @@ mod views;
 
 pub(crate) use policy::Observation;
 pub use polls::PollSample;
+pub(crate) use seals::{
+    BatchArrivals, MAX_ROUND_TRANSACTION_COUNT, SealRate, WaitingReports, compute_seal_time_ms,
+    compute_zone_time_ms,
+};
 pub use timeouts::Timeouts;
 pub(crate) use timeouts::{
     CONNECTION_TIMEOUT, HANDSHAKE_CLOCK_TOLERANCE, HANDSHAKE_TIMEOUT, MAX_DIAL_PAUSE,

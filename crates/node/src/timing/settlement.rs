@@ -20,7 +20,7 @@ fn list_delays(timeouts: &Timeouts) -> [Duration; 6] {
     // A partly withheld block is requested when the view expires, arrives, and is voted on.
     let faulty_view = view_timeout + grace_period.max(LINK_DELAY * 7 / 2);
     // A leader waits for its parent's finalization. A proposal and two rounds of votes follow.
-    let honest_view = timeouts.block_interval + view_timeout / 2 + 3 * LINK_DELAY;
+    let honest_view = view_timeout / 2 + 3 * LINK_DELAY;
     // An announcement and a pull. Each faulty sender of a lower rank delays the pull by one step.
     let pulled_report = timeouts.pull_step * FAULTY_COUNT + LINK_DELAY * 3 / 2;
     [
@@ -28,7 +28,10 @@ fn list_delays(timeouts: &Timeouts) -> [Duration; 6] {
         faulty_view * FAULTY_COUNT * BLOCK_COUNT,
         honest_view * BLOCK_COUNT,
         2 * pulled_report + LINK_DELAY,
-        timeouts.seal_collection,
+        // Until the first three blocks are due. A mint is due at once.
+        timeouts.seal_wait.max(timeouts.block_interval)
+            + timeouts.shard_report_wait
+            + timeouts.seal_collection,
         // Rule RELAY-1: a zone node pulls the block that its faulty sender has not pushed.
         2 * LINK_DELAY,
     ]
