@@ -4,6 +4,7 @@ pub mod catch_up;
 pub mod crypto;
 pub mod history;
 pub mod latency;
+pub mod parents;
 pub mod payday;
 mod replay;
 pub mod report;

@@ -6,7 +6,8 @@ use anyhow::Result;
 use clap::Parser;
 use shardnote_bench::{
     catch_up::CatchUpCommand, crypto, history::HistoryCommand, latency::LatencyCommand,
-    payday::PaydayCommand, report::create_report, store::StoreCommand, wallet::WalletCommand,
+    parents::ParentsCommand, payday::PaydayCommand, report::create_report, store::StoreCommand,
+    wallet::WalletCommand,
 };
 use shardnote_command::output::{Report, run_program};
 use shardnote_faults::{FaultsCommand, flood::FloodCommand};
@@ -25,6 +26,8 @@ enum Command {
     /// Generate and start a benchmark network on several hosts
     #[command(subcommand)]
     Network(NetworkCommand),
+    /// Measure the capacity of a real zone and root, whose children are mocks
+    Parents(ParentsCommand),
     /// Kill, pause, partition and damage real processes under load, and check the history
     Faults(Box<FaultsCommand>),
     /// Send invalid, oversized and repeated requests to a new local network under load
@@ -57,6 +60,7 @@ fn run_command(command: Command) -> Result<Report> {
         Command::Load(command) => create_report(&command.run()?),
         Command::Merge(command) => create_report(&command.run()?),
         Command::Network(command) => create_report(&command.run()?),
+        Command::Parents(command) => create_report(&command.run()?),
         Command::Faults(command) => create_report(&command.run()?),
         Command::Flood(command) => create_report(&command.run()?),
         Command::Privacy(command) => create_report(&command.run()?),

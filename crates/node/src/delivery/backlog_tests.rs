@@ -126,7 +126,8 @@ fn assert_backlog_drains(shares_links: bool) {
         let get_batch_count = |chain: &crate::FinalizedChain| {
             super::message::Cursor::from_header(&chain.head().state.header).batch_count
         };
-        let report_size = get_encoded_size(&super::reporter::read_report(shard, 1).unwrap());
+        let report_size =
+            get_encoded_size(&super::reporter::ReportSource::read_report(shard, 1).unwrap());
         let traffic = get_batch_count(shard) * report_size as u64 / OUTAGE_SECONDS;
         assert!(
             2 * traffic > u64::from(LINK_BYTES_PER_SECOND),

@@ -29,7 +29,7 @@ pub(super) const MAX_USUAL_DESCENDANT_COUNT: usize = 8;
 const REQUESTED_BYTES_PER_SECOND: f64 = (16 << 20) as f64;
 
 /// A finalized block as the parent chain records it. A zone's report has no outputs.
-pub(super) type Report = ShardReport;
+pub(crate) type Report = ShardReport;
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) enum Message {

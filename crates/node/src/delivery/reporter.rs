@@ -2,7 +2,7 @@
 
 use super::message::{
     Cursor, MAX_MESSAGE_REPORT_COUNT, MAX_REPORT_SIZE, Message, Report, TARGET_MESSAGE_SIZE,
-    compute_answer_pause,
+    compute_answer_pause, list_recipients,
 };
 use crate::{
     FinalizedChain, PeerId,
@@ -12,45 +12,114 @@ use crate::{
     watch::Watch,
 };
 use commonware_macros::select;
-use shardnote_protocol::{block::Body, encoding::get_encoded_size};
-use shardnote_store::StoreError;
-use std::sync::Arc;
+use shardnote_protocol::{block::Body, chain::ChainId, encoding::get_encoded_size};
+use std::{collections::BTreeMap, sync::Arc};
+
+/// The finalized blocks of a child chain. The `read_` methods may block.
+pub(crate) trait ReportSource: Clone + Send + Sync + 'static {
+    fn get_head_cursor(&self) -> Cursor;
+
+    fn wait_for_block(&self, height: u64) -> impl Future<Output = ()> + Send;
+
+    /// Returns `None` if the block at `height` is not stored.
+    fn read_cursor(&self, height: u64) -> Option<Cursor>;
+
+    fn read_report(&self, height: u64) -> Option<Arc<Report>>;
+}
 
 /// What one parent node has asked for.
-pub(super) struct Demand {
+pub(crate) struct Demand {
     pub is_subscribed: bool,
     /// The newest request that has not been served.
     pub request: Option<Cursor>,
 }
 
-pub(super) struct Reporter {
-    pub chain: FinalizedChain,
-    pub sender: ChannelSender,
-    pub recipient: PeerId,
-    pub demand: Arc<Watch<Demand>>,
-    pub timing: Timing,
+struct Reporter<S> {
+    source: S,
+    sender: ChannelSender,
+    recipient: PeerId,
+    demand: Arc<Watch<Demand>>,
+    timing: Timing,
 }
 
-impl Reporter {
+impl ReportSource for FinalizedChain {
+    fn get_head_cursor(&self) -> Cursor {
+        Cursor::from_header(&self.head().state.header)
+    }
+
+    async fn wait_for_block(&self, height: u64) {
+        self.wait_for_height(height).await;
+    }
+
+    fn read_cursor(&self, height: u64) -> Option<Cursor> {
+        Some(Cursor::from_header(&self.read_header_proof(height)?.header))
+    }
+
+    fn read_report(&self, height: u64) -> Option<Arc<Report>> {
+        let proof = self.read_header_proof(height)?;
+        let mut outputs = Vec::new();
+        if proof.header.batch_header().is_some() {
+            let Body::Shard(body) = self.read_block(height)?.body else {
+                return None;
+            };
+            outputs = body.collect_outputs();
+        }
+        Some(Arc::new(Report { proof, outputs }))
+    }
+}
+
+/// Starts a reporter for each node of `parent` that the node at `local_index` serves, and returns their
+/// demands.
+pub(crate) fn start_reporters(
+    context: &impl Runtime,
+    source: &impl ReportSource,
+    (local_index, parent): (u8, ChainId),
+    sender: &ChannelSender,
+    timing: &Timing,
+) -> BTreeMap<PeerId, Arc<Watch<Demand>>> {
+    let start_reporter = |recipient: PeerId| {
+        let demand = Arc::new(Watch::new(Demand {
+            is_subscribed: recipient.index == local_index,
+            request: None,
+        }));
+        let reporter = Reporter {
+            source: source.clone(),
+            sender: sender.clone(),
+            recipient,
+            demand: demand.clone(),
+            timing: timing.clone(),
+        };
+        (context.child("reporter")).spawn(|context| reporter.run(context));
+        (recipient, demand)
+    };
+    list_recipients(local_index, parent)
+        .map(start_reporter)
+        .collect()
+}
+
+impl<S: ReportSource> Reporter<S> {
     /// Pushes or announces each new head and serves requests.
     ///
     /// Pushes pause from a message that ends below the head until one that reaches it. They would
     /// follow a gap, and take the link from the backlog.
-    pub async fn run(self, context: impl Runtime) {
-        let mut sent = Cursor::from_header(&self.chain.head().state.header);
+    async fn run(self, context: impl Runtime) {
+        let mut sent = self.source.get_head_cursor();
         let mut has_backlog = false;
         loop {
             select! {
                 _ = self.demand.wait_for(|demand| demand.request) => {},
-                _ = self.chain.wait_for_height(sent.height + 1) => {},
+                _ = self.source.wait_for_block(sent.height + 1) => {},
                 _ = context.sleep(self.timing.timeouts().resend_interval) => {},
             }
-            let head = Cursor::from_header(&self.chain.head().state.header);
+            let head = self.source.get_head_cursor();
             let (request, is_subscribed) =
                 (self.demand).update(|demand| (demand.request.take(), demand.is_subscribed));
             let start = request.or((is_subscribed && !has_backlog).then_some(sent));
             let reports = match start.filter(|start| start.height < head.height) {
-                Some(start) => self.read_reports(&context, start, head).await,
+                Some(start) => {
+                    let source = self.source.clone();
+                    run_blocking(&context, move || collect_reports(&source, start, head)).await
+                }
                 None => Vec::new(),
             };
             if start.is_some() {
@@ -70,29 +139,15 @@ impl Reporter {
             }
         }
     }
-
-    async fn read_reports(
-        &self,
-        context: &impl Runtime,
-        start: Cursor,
-        head: Cursor,
-    ) -> Vec<Arc<Report>> {
-        let chain = self.chain.clone();
-        let result = run_blocking(context, move || collect_reports(&chain, start, head)).await;
-        result.unwrap_or_else(|error| {
-            tracing::warn!(%error, "cannot read reports for the parent chain");
-            Vec::new()
-        })
-    }
 }
 
 /// Returns the blocks with batches after `cursor` and then the head, as far as the archive holds
 /// them and one message allows.
 fn collect_reports(
-    chain: &FinalizedChain,
+    source: &impl ReportSource,
     mut cursor: Cursor,
     head: Cursor,
-) -> Result<Vec<Arc<Report>>, StoreError> {
+) -> Vec<Arc<Report>> {
     let (mut reports, mut total_size) = (Vec::new(), 0);
     while cursor.height < head.height
         && total_size < TARGET_MESSAGE_SIZE
@@ -100,14 +155,13 @@ fn collect_reports(
     {
         let height = if cursor.batch_count < head.batch_count {
             find_first_height(cursor.height, head.height, |height| {
-                let proof = chain.read_header_proof(height);
-                let position = proof.map(|proof| Cursor::from_header(&proof.header));
-                Ok(position.is_some_and(|position| position.batch_count > cursor.batch_count))
-            })?
+                (source.read_cursor(height))
+                    .is_some_and(|position| position.batch_count > cursor.batch_count)
+            })
         } else {
             head.height
         };
-        let Some(report) = read_report(chain, height)? else {
+        let Some(report) = source.read_report(height) else {
             break;
         };
         let size = get_encoded_size(&report);
@@ -116,26 +170,9 @@ fn collect_reports(
         }
         cursor = Cursor::from_header(&report.proof.header);
         total_size += size;
-        reports.push(Arc::new(report));
+        reports.push(report);
     }
-    Ok(reports)
-}
-
-pub(super) fn read_report(
-    chain: &FinalizedChain,
-    height: u64,
-) -> Result<Option<Report>, StoreError> {
-    let Some(proof) = chain.read_header_proof(height) else {
-        return Ok(None);
-    };
-    let mut outputs = Vec::new();
-    if proof.header.batch_header().is_some() {
-        let Some(Body::Shard(body)) = chain.read_block(height).map(|block| block.body) else {
-            return Ok(None);
-        };
-        outputs = body.collect_outputs();
-    }
-    Ok(Some(Report { proof, outputs }))
+    reports
 }
 
 /// Returns the first height in `low + 1..=high` for which the monotonic `is_match` holds; it must
@@ -143,16 +180,16 @@ pub(super) fn read_report(
 pub(super) fn find_first_height(
     mut low: u64,
     mut high: u64,
-    mut is_match: impl FnMut(u64) -> Result<bool, StoreError>,
-) -> Result<u64, StoreError> {
+    mut is_match: impl FnMut(u64) -> bool,
+) -> u64 {
     let mut step = 1u64;
     while high - low > 1 {
         let height = low + step.min((high - low) / 2);
-        if is_match(height)? {
+        if is_match(height) {
             high = height;
         } else {
             (low, step) = (height, step.saturating_mul(2));
         }
     }
-    Ok(high)
+    high
 }

@@ -379,9 +379,9 @@ fn finds_the_next_batch_with_few_reads() {
         let mut probe_count = 0;
         let height = find_first_height(7, high, |height| {
             probe_count += 1;
-            Ok(height >= expected_height)
+            height >= expected_height
         });
-        assert_eq!(height.unwrap(), expected_height);
+        assert_eq!(height, expected_height);
         assert!(probe_count <= max_probe_count, "probe_count={probe_count}");
     }
 }
