@@ -745,7 +745,9 @@ fn an_idle_block_with_an_invalid_certificate_inside_stays_whole() {
         let block = get_last_block(&mut ledger, chain);
         let proof = match &mut block.body {
             Body::Shard(body) => Arc::make_mut(body.mint.as_mut().unwrap()),
-            Body::Zone(reports) => &mut Arc::make_mut(&mut reports[0]).proof,
+            Body::Zone(reports) | Body::LegacyZone(reports) => {
+                &mut Arc::make_mut(&mut reports[0]).proof
+            }
             Body::Root(body) => Arc::make_mut(&mut body.reports[0]),
             Body::Pruned(_) => unreachable!(),
         };

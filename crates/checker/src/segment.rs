@@ -76,7 +76,7 @@ impl CheckedSegment {
                     collect_transactions(committees, effects.collect())
                 }
                 // No run is long enough to prune, so `is_match` is false for a pruned block.
-                Body::Zone(_) | Body::Pruned(_) => Contents::None,
+                Body::Zone(_) | Body::LegacyZone(_) | Body::Pruned(_) => Contents::None,
                 Body::Root(body) => Contents::Decisions(body.decisions),
             };
             (block.header, contents, is_match)

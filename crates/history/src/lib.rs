@@ -15,6 +15,7 @@ mod files;
 mod frame;
 mod frame_file;
 mod history;
+mod journal;
 mod maintenance;
 #[cfg(feature = "test-support")]
 mod memory_files;
@@ -35,6 +36,7 @@ pub use files::HistoryFiles;
 pub use frame::{compress_frame, decode_frame};
 pub use frame_file::FileFault;
 pub use history::{History, HistoryOptions, UnknownHeight};
+pub use journal::{Journal, JournalFileId, create_directory_files};
 pub use maintenance::run_maintenance;
 #[cfg(feature = "test-support")]
 pub use memory_files::MemoryFiles;

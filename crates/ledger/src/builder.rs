@@ -223,6 +223,14 @@ impl<'a> BlockBuilder<'a> {
         self.max_entries_size = max_size.min(MAX_ENTRIES_SIZE);
     }
 
+    /// Makes a zone block full at `max_size` bytes of reports with their outputs, unless it has a lower
+    /// limit. The first report always fits.
+    pub fn limit_attached_size(&mut self, max_size: usize) {
+        if let TierBuilder::Zone(builder) = &mut self.tier {
+            builder.max_attached_size = builder.max_attached_size.min(max_size);
+        }
+    }
+
     /// Adds a transaction, whose proof and signature the caller has verified, to a shard block.
     pub fn add_transaction(&mut self, transaction: &Arc<Transaction>) -> Result<(), LedgerError> {
         self.add_entry(get_encoded_size(transaction), |tier| match tier {
@@ -262,8 +270,22 @@ impl<'a> BlockBuilder<'a> {
         Ok(())
     }
 
-    /// Adds a shard's block to a zone block.
+    /// Adds a shard's block with its outputs to a zone block.
     pub fn add_shard_report(&mut self, report: &Arc<ShardReport>) -> Result<(), LedgerError> {
+        self.add_report(report, false)
+    }
+
+    /// Adds a shard's block without its outputs to a zone block of version 4. The caller must check and
+    /// store them before it votes (rule REPORT-5).
+    pub fn add_detached_report(&mut self, report: &Arc<ShardReport>) -> Result<(), LedgerError> {
+        self.add_report(report, true)
+    }
+
+    fn add_report(
+        &mut self,
+        report: &Arc<ShardReport>,
+        is_detached: bool,
+    ) -> Result<(), LedgerError> {
         self.recovery.check_proof(&report.proof)?;
         let mut cited = self.cited.prepare_proof(&report.proof)?;
         let report = &match cited.rewritten.take() {
@@ -273,8 +295,12 @@ impl<'a> BlockBuilder<'a> {
                 outputs: report.outputs.clone(),
             }),
         };
-        self.add_entry(get_encoded_size(report), |tier| match tier {
-            TierBuilder::Zone(builder) => Some(builder.add_report(report, &cited)),
+        let size = match self.cited.slot.version >= BlockVersion::V4 {
+            true => report.get_detached_size(),
+            false => get_encoded_size(report),
+        };
+        self.add_entry(size, |tier| match tier {
+            TierBuilder::Zone(builder) => Some(builder.add_report(report, is_detached, &cited)),
             _ => None,
         })?;
         self.cited.record_proof(cited);
@@ -325,7 +351,9 @@ impl<'a> BlockBuilder<'a> {
                 (body.transactions.iter())
                     .try_for_each(|transaction| self.add_transaction(transaction))
             }
-            Body::Zone(reports) => {
+            Body::Zone(reports) => (reports.iter())
+                .try_for_each(|report| self.add_report(report, report.outputs.is_empty())),
+            Body::LegacyZone(reports) => {
                 (reports.iter()).try_for_each(|report| self.add_shard_report(report))
             }
             Body::Root(body) => {

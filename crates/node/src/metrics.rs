@@ -26,6 +26,7 @@ pub(crate) struct DeliveryMetrics {
     pub new_reports: Counter,
     pub requests: Counter,
     pub invalid_messages: Counter,
+    pub output_requests: Counter,
     pub root_block_requests: Counter,
     pub seals_without_blocks: Counter,
 }
@@ -70,6 +71,7 @@ impl DeliveryMetrics {
             new_reports: context.counter("new_reports", "Verified and buffered"),
             requests: context.counter("requests", "Pulls sent to child chains"),
             invalid_messages: context.counter("invalid_messages", "Caused a ban of their sender"),
+            output_requests: context.counter("output_requests", "Pulls sent within a zone"),
             root_block_requests: context.counter("root_block_requests", "Pulls sent to the root"),
             seals_without_blocks: context.counter("seals_without_blocks", "Relayed when overdue"),
         }

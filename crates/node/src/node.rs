@@ -1,9 +1,9 @@
 //! Assembles a node from its parts, on any runtime, network and store.
 
 use crate::{
-    EntrySource, FenceSigner, FinalizedChain, NodeError,
+    EntrySource, FenceSigner, FinalizedChain, LogError, NodeError,
     consensus::{ConsensusNetwork, VoteTap},
-    delivery::RootArchive,
+    delivery::{BatchStore, RootArchive},
     held_votes::HeldVotes,
     log::{Log, LogFiles, derive_checksum_key},
     membership::{Membership, PeerId},
@@ -18,7 +18,7 @@ use crate::{
 use commonware_runtime::Handle;
 use commonware_utils::sync::Mutex;
 use shardnote_api::GatewayClient;
-use shardnote_history::History;
+use shardnote_history::{History, HistoryFiles};
 use shardnote_protocol::{committee_tracker::CommitteeTracker, genesis::Genesis};
 use shardnote_store::Store;
 use std::{convert::Infallible, fmt::Display, path::PathBuf, sync::Arc, time::Duration};
@@ -35,6 +35,8 @@ pub struct NodeInputs {
     /// Asked for their newest block at each start, and for the blocks that no peer has.
     pub gateways: Vec<GatewayClient>,
     pub log_files: Arc<dyn LogFiles>,
+    /// On a zone, for its [`BatchStore`]. The log relies on them, so they are beside it.
+    pub batch_files: Option<Arc<dyn HistoryFiles>>,
     /// Holds the unnamed file of a snapshot that is not verified yet.
     pub staging_directory: PathBuf,
     pub transport: Transport,
@@ -53,6 +55,7 @@ pub struct ServiceInputs {
     pub timing: Timing,
     pub chain: FinalizedChain,
     pub root_archive: Arc<RootArchive>,
+    pub batches: Arc<BatchStore>,
     pub peers: Arc<PeerTable>,
     /// How many verification jobs may run in parallel.
     pub worker_count: usize,
@@ -124,7 +127,9 @@ pub fn start_node<E: Runtime, S, F: Display>(
         chain.require_verification();
     }
     compare_log_with_store(&log, &*inputs.store, &membership)?;
-    restore_history(&log, &chain)?;
+    let batches = inputs.batch_files.map(BatchStore::open).transpose();
+    let batches = Arc::new(batches.map_err(LogError::from)?.unwrap_or_default());
+    restore_history(&log, &batches, &chain)?;
     let peers = Arc::new(PeerTable::new(membership.committee.list_peers()));
     peers.set_process_id(local_peer, context.next_u64());
     let held_votes = Arc::new(Mutex::new(HeldVotes::default()));
@@ -155,6 +160,7 @@ pub fn start_node<E: Runtime, S, F: Display>(
         local_peer,
         chain: chain.clone(),
         root_archive: root_archive.clone(),
+        batches: batches.clone(),
         peers: peers.clone(),
         worker_count: inputs.worker_count,
         gossip: open_channel(ChannelId::Gossip, committee),
@@ -194,6 +200,7 @@ pub fn start_node<E: Runtime, S, F: Display>(
         has_free_space: inputs.has_free_space,
         waiting_records: Mutex::default(),
         root_archive,
+        batches,
         membership,
         committees,
     });

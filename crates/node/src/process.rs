@@ -25,7 +25,7 @@ use shardnote_api::{
     server::ServerOptions,
 };
 use shardnote_health::NodeHealth;
-use shardnote_history::{History, HistoryOptions};
+use shardnote_history::{History, HistoryFiles, HistoryOptions, create_directory_files};
 use shardnote_ledger::list_checkpoint_entries;
 use shardnote_protocol::{chain::ChainId, network::Network};
 use shardnote_store::{FjallStore, StoreVerifier, move_abandoned_files};
@@ -48,6 +48,8 @@ use tempfile::TempDir;
 const STORE_DIRECTORY: &str = "store";
 const HISTORY_DIRECTORY: &str = "history";
 const ROOT_BLOCK_DIRECTORY: &str = "root-blocks";
+/// Of the directory beside a zone node's key.
+const BATCH_EXTENSION: &str = "batches";
 /// A file system in memory.
 const MEMORY_DIRECTORY: &str = "/dev/shm";
 /// The node stops signing below this much free space, before any write fails.
@@ -306,6 +308,7 @@ fn run_until_failure(
                 client_options,
             ),
             log_files,
+            batch_files: open_batch_files(config, membership)?,
             staging_directory: directory.clone(),
             transport,
             worker_count: config.worker_thread_count.max(1),
@@ -366,6 +369,18 @@ fn open_root_history(config: &NodeConfig, membership: &Membership) -> Option<Arc
     History::open_directory(directory, genesis, ChainId::Root, options)
         .inspect_err(|error| tracing::warn!(%error, "RELAY-1: cannot store the root's blocks"))
         .ok()
+}
+
+/// Returns `None` unless the node is a zone's.
+fn open_batch_files(
+    config: &NodeConfig,
+    membership: &Membership,
+) -> Result<Option<Arc<dyn HistoryFiles>>, LogError> {
+    let directory = config.key_file.with_added_extension(BATCH_EXTENSION);
+    let is_zone = matches!(membership.local_peer.chain, ChainId::Zone(_));
+    Ok(is_zone
+        .then(|| create_directory_files(directory))
+        .transpose()?)
 }
 
 fn bind_listener(address: SocketAddr) -> Result<TcpListener, NodeError> {

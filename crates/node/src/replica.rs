@@ -1,7 +1,7 @@
 //! The parts of a node that recovery and consensus share.
 
 use crate::{
-    Divergence, EntrySource, FinalizedChain, NodeError, RootArchive,
+    BatchStore, Divergence, EntrySource, FinalizedChain, NodeError, RootArchive,
     branch::Branch,
     chain::StoredBlock,
     held_votes::HeldVotes,
@@ -15,8 +15,8 @@ use commonware_utils::sync::Mutex;
 use shardnote_api::GatewayClient;
 use shardnote_ledger::ExecutedBlock;
 use shardnote_protocol::{
-    chain::ChainId, committee_tracker::CommitteeTracker, digest::Digest, encoding::encode,
-    recovery::SignedRecord,
+    block::Block, chain::ChainId, committee_tracker::CommitteeTracker, digest::Digest,
+    encoding::encode, recovery::SignedRecord,
 };
 use shardnote_store::{Store, StoreError, Table, WriteBatch, read_metadata};
 use std::collections::BTreeMap;
@@ -30,6 +30,7 @@ pub(crate) struct Replica {
     pub chain: FinalizedChain,
     pub gateways: Vec<GatewayClient>,
     pub root_archive: Arc<RootArchive>,
+    pub batches: Arc<BatchStore>,
     pub source: Arc<dyn EntrySource>,
     pub log: Arc<Log>,
     pub held_votes: Arc<Mutex<HeldVotes>>,
@@ -63,13 +64,26 @@ pub(crate) fn compare_log_with_store(
     Ok(())
 }
 
+/// Returns the blocks of `log` above `view` as archives hold them. It omits those whose outputs `batches` lacks.
+pub(crate) fn list_logged_blocks(log: &Log, batches: &BatchStore, view: u64) -> Vec<Block> {
+    let blocks = log.list_blocks_after(view).into_iter();
+    blocks
+        .filter_map(|block| batches.attach_outputs(block))
+        .collect()
+}
+
 /// Rule LOG-5: gives the history those blocks up to the head that a power loss has taken from it, or
 /// that a snapshot has skipped.
-pub(crate) fn restore_history(log: &Log, chain: &FinalizedChain) -> Result<(), StoreError> {
+pub(crate) fn restore_history(
+    log: &Log,
+    batches: &BatchStore,
+    chain: &FinalizedChain,
+) -> Result<(), StoreError> {
     let (head, mut blocks) = (chain.head(), Vec::new());
     let (mut digest, mut certificate) = (head.digest, head.certificate.as_ref());
     let head_block = certificate.and_then(|_| chain.history().read_block(head.height()));
-    for block in log.list_blocks_after(0).into_iter().chain(head_block).rev() {
+    let logged_blocks = list_logged_blocks(log, batches, 0);
+    for block in logged_blocks.into_iter().chain(head_block).rev() {
         if block.header.compute_digest() == digest {
             digest = block.header.parent;
             blocks.push((block, certificate.take()));
@@ -102,11 +116,13 @@ impl Replica {
     /// its view the floor of the log.
     pub fn sync_store(&self) -> Result<(), NodeError> {
         self.chain.write_chain(|writer| {
-            let head_view = self.chain.head().state.header.context.view;
+            let state = self.chain.head().state.clone();
             let mut batch = self.create_vote_batch();
-            (self.chain).retain_skipped_blocks(|| self.log.list_blocks_after(0), &mut batch)?;
+            let list_blocks = || list_logged_blocks(&self.log, &self.batches, 0);
+            (self.chain).retain_skipped_blocks(list_blocks, &mut batch)?;
             writer.sync_store(batch)?;
-            self.log.raise_floor(head_view);
+            self.log.raise_floor(state.header.context.view);
+            self.batches.remove_certified(&state);
             Ok(())
         })
     }
@@ -116,7 +132,10 @@ impl Replica {
     ///
     /// They are durable after [`Self::sync_store`].
     ///
-    /// Proofs are not verified again: at least four honest signers have verified them.
+    /// Proofs and trees of outputs are not verified again: at least four honest signers have verified them.
+    ///
+    /// # Panics
+    /// If a zone block is detached, and the batch store lacks its outputs.
     pub fn append_blocks(
         &self,
         mut blocks: Vec<StoredBlock>,
@@ -131,15 +150,19 @@ impl Replica {
                 return Ok(branch.head.height());
             }
             for (block, _) in &blocks {
-                let executed = match find_execution(&block.header.compute_digest()) {
+                let mut executed = match find_execution(&block.header.compute_digest()) {
                     Some(executed) => executed,
-                    None => (branch.execute_final_child(&self.membership.genesis, block)).map_err(
-                        |cause| Divergence {
-                            height: block.header.height,
-                            cause,
-                        },
-                    )?,
+                    None => {
+                        let (genesis, height) = (&self.membership.genesis, block.header.height);
+                        (branch.execute_final_child(genesis, &Block::clone(block).detach_outputs()))
+                            .map_err(|cause| Divergence { height, cause })?
+                    }
                 };
+                if executed.block.list_detached_batches().next().is_some() {
+                    Arc::make_mut(&mut executed).block = (self.batches)
+                        .attach_outputs(Block::clone(block))
+                        .expect("the caller has fetched the outputs");
+                }
                 branch.blocks.push(executed);
             }
             let certificates = blocks.iter().map(|(_, certificate)| certificate.as_ref());

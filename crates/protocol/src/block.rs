@@ -1,5 +1,7 @@
 //! Blocks and their bodies.
 
+mod zone;
+
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -14,8 +16,10 @@ use crate::{
     transaction::{Effects, Transaction},
 };
 
-/// Rule BLOCK-3: no encoded block is larger.
+/// Rule BLOCK-3: no encoded block is larger in consensus.
 pub const MAX_BLOCK_SIZE: usize = 4 << 20;
+/// Rule BLOCK-3: no encoded zone block is larger with its outputs.
+pub const MAX_ATTACHED_BLOCK_SIZE: usize = 7 << 20;
 /// Rule BLOCK-3: the most transactions in a shard block.
 pub const MAX_BLOCK_TRANSACTION_COUNT: usize = 2048;
 /// Rule BLOCK-3: the most outputs in a shard block.
@@ -38,10 +42,13 @@ pub struct Block {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Body {
     Shard(ShardBody),
-    Zone(Vec<Arc<ShardReport>>),
+    /// A zone block below version 4, whose digest covers the outputs.
+    LegacyZone(Vec<Arc<ShardReport>>),
     Root(RootBody),
     /// Only archives hold this form. Consensus refuses it (rule PRUNE-1).
     Pruned(PrunedBody),
+    /// Has no output in consensus, and all in an archive (rule REPORT-3).
+    Zone(Vec<Arc<ShardReport>>),
 }
 
 /// The entries of a shard block.
@@ -56,7 +63,7 @@ pub struct ShardBody {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ShardReport {
     pub proof: HeaderProof,
-    /// The outputs of the block's batch; empty if it has none.
+    /// The outputs of the block's batch; empty if it has none, and in a detached block.
     pub outputs: Vec<CompactOutput>,
 }
 
@@ -139,13 +146,16 @@ impl Body {
     pub fn list_cited_proofs(&self) -> Vec<&HeaderProof> {
         match self {
             Self::Shard(body) => body.mint.iter().map(Arc::as_ref).collect(),
-            Self::Zone(reports) => reports.iter().map(|report| &report.proof).collect(),
+            Self::Zone(reports) | Self::LegacyZone(reports) => {
+                reports.iter().map(|report| &report.proof).collect()
+            }
             Self::Root(body) => body.reports.iter().map(Arc::as_ref).collect(),
             Self::Pruned(_) => Vec::new(),
         }
     }
 
-    /// Rule BLOCK-1: the header's `body_digest` commits to every byte of the body.
+    /// Rule BLOCK-1: the header's `body_digest` commits to every byte of the body, and to a zone's outputs
+    /// through their headers.
     pub fn compute_digest(&self) -> Digest {
         match self {
             Self::Shard(body) => compute_shard_body_digest(
@@ -154,7 +164,8 @@ impl Body {
                     .map(|transaction| &transaction.effects),
                 body.compute_evidence_digest(),
             ),
-            Self::Zone(reports) => Digest::from_value("shardnote 1 zone body", reports),
+            Self::Zone(reports) => zone::compute_zone_body_digest(reports),
+            Self::LegacyZone(reports) => Digest::from_value("shardnote 1 zone body", reports),
             Self::Root(body) => body.compute_digests().compute_body_digest(),
             Self::Pruned(body) => body.compute_digest(),
         }
@@ -169,8 +180,14 @@ impl Body {
     pub fn transactions(&self) -> &[Arc<Transaction>] {
         match self {
             Self::Shard(body) => &body.transactions,
-            Self::Zone(_) | Self::Root(_) | Self::Pruned(_) => &[],
+            _ => &[],
         }
+    }
+}
+
+impl Block {
+    fn matches_body_digest(&self) -> bool {
+        !self.body.is_pruned() && self.body.compute_digest() == self.header.body_digest
     }
 }
 
@@ -181,7 +198,10 @@ impl Linked for Block {
 
     /// Rule PRUNE-1: false for a pruned block, which could otherwise displace the whole one under
     /// the same digest. [`crate::certificate::Segment::verify_history`] accepts it.
+    ///
+    /// Rule REPORT-3: false for a zone block that lacks an output, for the same reason.
     fn matches_header(&self) -> bool {
-        !self.body.is_pruned() && self.body.compute_digest() == self.header.body_digest
+        let mut reports = self.body.detachable_reports().iter();
+        self.matches_body_digest() && reports.all(|report| report.matches_outputs())
     }
 }

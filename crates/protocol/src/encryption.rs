@@ -16,7 +16,7 @@ use crate::{
     field::FieldElement,
     keys::{Diversifier, ViewingKey},
     note::Note,
-    tag::{LookupKey, Tag, TagSigningKey},
+    tag::{LookupKey, SIGNED_TAG_SIZE, Tag, TagSigningKey},
     text::{Memo, PaymentId},
     x25519::AgreementKey,
 };
@@ -26,6 +26,8 @@ const AUTHENTICATOR_SIZE: usize = 16;
 pub const PAYEE_CIPHERTEXT_SIZE: usize = 185 + AUTHENTICATOR_SIZE;
 /// The size of a payer ciphertext in bytes.
 pub const PAYER_CIPHERTEXT_SIZE: usize = 166 + AUTHENTICATOR_SIZE;
+/// The encoded size of a [`CompactOutput`] with a signed tag. An unsigned one is smaller.
+pub const COMPACT_OUTPUT_SIZE: usize = 32 + 32 + SIGNED_TAG_SIZE + PAYEE_CIPHERTEXT_SIZE;
 
 /// Marks an output with a signed tag. No field element has this bit of its last byte set.
 const SIGNED_TAG_FLAG: u8 = 0x80;

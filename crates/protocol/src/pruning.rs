@@ -263,7 +263,7 @@ impl Pruner {
             Body::Shard(body) => body.transactions.is_empty().then(|| PrunedBody::Shard {
                 evidence_digest: body.compute_evidence_digest(),
             }),
-            Body::Zone(_) => Some(PrunedBody::Zone {
+            Body::Zone(_) | Body::LegacyZone(_) => Some(PrunedBody::Zone {
                 body_digest: block.body.compute_digest(),
             }),
             Body::Root(body) => {

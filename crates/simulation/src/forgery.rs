@@ -173,6 +173,6 @@ impl Forger<'_> {
             _ => return None,
         }
         block.header.body_digest = block.body.compute_digest();
-        Some(block)
+        Some(block.detach_outputs())
     }
 }

@@ -84,6 +84,7 @@ impl EntrySource for ThrottledSource {
             .fold(self.busy_until_ms.load(Ordering::Relaxed), u64::max);
         if self.clock.current().epoch_millis() >= busy_until_ms {
             builder.limit_entries_size(THROTTLED_BLOCK_SIZE);
+            builder.limit_attached_size(THROTTLED_BLOCK_SIZE);
             self.source.fill_block(parent, builder);
         }
     }

@@ -43,9 +43,6 @@ fn set_clear_total(report: &mut ShardReport, clear_total: u64) {
 
 fn certify_report(ledger: &mut TestLedger, mut report: ShardReport) -> Result<(), LedgerError> {
     report.proof = ledger.network.certify_header(&report.proof.header);
-    if ledger.block_version == BlockVersion::V4 {
-        shardnote_ledger::check_batch_root(&report)?;
-    }
     let executed = ledger.build_block(ZONE_CHAIN, |builder| {
         builder.add_shard_report(&Arc::new(report))
     })?;

@@ -18,7 +18,7 @@ use commonware_cryptography::{
 use commonware_utils::{Participant, ordered::Set};
 use shardnote_protocol::{
     block::{Block, MAX_BLOCK_SIZE},
-    certificate::{Certificate, Linked},
+    certificate::Certificate,
     digest,
     encoding::{decode, encode},
     genesis::COMMITTEE_SIZE,
@@ -37,8 +37,11 @@ pub(crate) struct ConsensusBlock {
 }
 
 impl ConsensusBlock {
-    /// Wraps a block that this node built or has verified.
-    pub fn new(block: Arc<Block>, committee: &Set<PublicKey>) -> Self {
+    /// Wraps a block that this node built or has verified, without the outputs of a zone block.
+    pub fn new(mut block: Arc<Block>, committee: &Set<PublicKey>) -> Self {
+        if block.has_attached_outputs() {
+            block = Arc::new(Arc::unwrap_or_clone(block).detach_outputs());
+        }
         let encoding = encode(&*block).into();
         Self::from_parts(block, encoding, committee).expect("a valid block names its leader")
     }
@@ -49,7 +52,7 @@ impl ConsensusBlock {
         encoding: Bytes,
         committee: &Set<PublicKey>,
     ) -> Result<Self, &'static str> {
-        if !block.matches_header() {
+        if !block.matches_detached_header() {
             return Err("BLOCK-1: the body does not match the header");
         }
         Self::from_parts(Arc::new(block), encoding, committee)

@@ -11,8 +11,8 @@ use commonware_consensus::{Reporter, marshal::Update};
 use commonware_utils::{Acknowledgement, acknowledgement::Exact, sync::Mutex};
 use std::{collections::VecDeque, convert::Infallible, sync::Arc};
 
-/// Rule LOG-3: the store is synced after this many blocks, or when the log holds this many bytes of
-/// blocks, which it keeps in memory and copies at each rotation.
+/// Rule LOG-3: the store is synced after this many blocks, or when the log and the batch store hold
+/// this many bytes of blocks. Both keep them in memory, and the log copies them at each rotation.
 const SYNC_BLOCK_COUNT: u64 = 32;
 const SYNC_BYTE_COUNT: usize = 8 << 20;
 
@@ -79,6 +79,9 @@ impl Finalizer {
         let mut synced_height = self.replica.chain.head().height();
         loop {
             let run = self.archive.wait_for_run().await;
+            for (block, _) in &run {
+                self.replica.batches.fetch_outputs(context, block).await;
+            }
             let (replica, pending) = (self.replica.clone(), self.pending.clone());
             let height = run_blocking(context, move || {
                 run.iter()
@@ -93,8 +96,10 @@ impl Finalizer {
                 state.stored_height = height;
                 state.acknowledge_stored_blocks();
             }
+            let state = self.replica.chain.head().state.clone();
+            let output_byte_count = self.replica.batches.count_certified_bytes(&state);
             if height >= synced_height + SYNC_BLOCK_COUNT
-                || self.replica.log.block_byte_count() >= SYNC_BYTE_COUNT
+                || self.replica.log.block_byte_count() + output_byte_count >= SYNC_BYTE_COUNT
             {
                 let replica = self.replica.clone();
                 run_blocking(context, move || replica.sync_store()).await?;

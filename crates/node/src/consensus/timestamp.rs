@@ -8,6 +8,7 @@
 
 use super::{Digest, MarshalMailbox, ViewContext, pending::PendingBlocks, progress::Progress};
 use crate::{
+    membership::get_leader_index,
     replica::Replica,
     runtime::{Runtime, get_time_ms},
     watch::Watch,
@@ -19,6 +20,7 @@ use commonware_macros::select;
 use commonware_utils::channel::oneshot;
 use shardnote_protocol::{
     block::Block,
+    chain::ChainId,
     genesis::{COMMITTEE_SIZE, MAX_FAULTY_COUNT},
     recovery::RecoveryEntry,
 };
@@ -156,7 +158,35 @@ impl<E: Runtime, A: Automaton<Context = ViewContext, Digest = Digest>> Automaton
 impl<E: Runtime, A: CertifiableAutomaton<Context = ViewContext, Digest = Digest>>
     CertifiableAutomaton for TimestampCheck<E, A>
 {
+    /// Rule REPORT-5, for a zone leader's own block. `Deferred` verifies only those of the others.
     async fn certify(&mut self, round: Round, digest: Digest) -> oneshot::Receiver<bool> {
-        self.automaton.certify(round, digest).await
+        let verdict = self.automaton.certify(round, digest).await;
+        let membership = &self.replica.membership;
+        let leader_index = get_leader_index(membership.committee_version, round.view().get());
+        let local_peer = membership.local_peer;
+        if !matches!(local_peer.chain, ChainId::Zone(_)) || leader_index != local_peer.index {
+            return verdict;
+        }
+        let block = (self.marshal).subscribe_by_digest(digest, DigestFallback::Wait);
+        let (mut sender, receiver) = oneshot::channel();
+        let batches = self.replica.batches.clone();
+        (self.context.child("output_check")).spawn(move |context| async move {
+            let sync_outputs = async {
+                let is_valid = verdict.await.ok()?;
+                if is_valid {
+                    let block = block.await.ok()?;
+                    (batches.wait_until_synced(&context, &block.inner().block)).await;
+                }
+                Some(is_valid)
+            };
+            let is_valid = select! {
+                _ = sender.closed() => return,
+                is_valid = sync_outputs => is_valid,
+            };
+            if let Some(is_valid) = is_valid {
+                sender.send(is_valid).ok();
+            }
+        });
+        receiver
     }
 }

@@ -89,7 +89,7 @@ fn assert_backlog_drains(shares_links: bool) {
             peer,
             chain,
             timing,
-            &inputs.root_archive,
+            (&inputs.root_archive, &inputs.batches),
             inputs.delivery,
         );
         (source.clone(), ())

@@ -2,6 +2,7 @@
 
 use super::{
     ParentProgress,
+    batches::{BatchOutputs, OutputsRequest},
     root_blocks::{RootRequest, RootResponse},
 };
 use crate::{PeerId, timing::Timeouts, transport::ChannelSender};
@@ -50,6 +51,10 @@ pub(crate) enum Message {
     RootRequest(RootRequest),
     /// Root to zone.
     RootResponse(RootResponse),
+    /// Within a zone.
+    OutputsRequest(OutputsRequest),
+    /// The answer: the requested batches that the sender has, as far as they fit.
+    Outputs(Vec<BatchOutputs>),
 }
 
 /// A position in a child chain: a block and the number of batches up to it.

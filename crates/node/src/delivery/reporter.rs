@@ -12,7 +12,7 @@ use crate::{
     watch::Watch,
 };
 use commonware_macros::select;
-use shardnote_protocol::{block::Body, chain::ChainId, encoding::get_encoded_size};
+use shardnote_protocol::{block::Body, certificate::HeaderProof, chain::ChainId};
 use std::{collections::BTreeMap, sync::Arc};
 
 /// The finalized blocks of a child chain. The `read_` methods may block.
@@ -52,11 +52,11 @@ impl ReportSource for FinalizedChain {
     }
 
     fn read_cursor(&self, height: u64) -> Option<Cursor> {
-        Some(Cursor::from_header(&self.read_header_proof(height)?.header))
+        Some(Cursor::from_header(&read_proof(self, height)?.header))
     }
 
     fn read_report(&self, height: u64) -> Option<Arc<Report>> {
-        let proof = self.read_header_proof(height)?;
+        let proof = read_proof(self, height)?;
         let mut outputs = Vec::new();
         if proof.header.batch_header().is_some() {
             let Body::Shard(body) = self.read_block(height)?.body else {
@@ -65,6 +65,19 @@ impl ReportSource for FinalizedChain {
             outputs = body.collect_outputs();
         }
         Some(Arc::new(Report { proof, outputs }))
+    }
+}
+
+/// Takes the proof of the newest block from memory, because the history decodes the whole block for it.
+fn read_proof(chain: &FinalizedChain, height: u64) -> Option<HeaderProof> {
+    let head = chain.head();
+    match &head.certificate {
+        Some(certificate) if head.height() == height => Some(HeaderProof {
+            header: head.state.header.clone(),
+            descendants: Vec::new(),
+            certificate: certificate.clone(),
+        }),
+        _ => chain.read_header_proof(height),
     }
 }
 
@@ -126,7 +139,10 @@ impl<S: ReportSource> Reporter<S> {
                 has_backlog =
                     (reports.last()).is_some_and(|last| last.proof.header.height < head.height);
             }
-            let size = get_encoded_size(&reports);
+            let size = reports
+                .iter()
+                .map(|report| report.get_attached_size())
+                .sum();
             let head_height = head.height;
             let message = Message::Reports {
                 head_height,
@@ -164,7 +180,7 @@ fn collect_reports(
         let Some(report) = source.read_report(height) else {
             break;
         };
-        let size = get_encoded_size(&report);
+        let size = report.get_attached_size();
         if size > MAX_REPORT_SIZE || !cursor.is_continued_by(&report.proof.header) {
             break;
         }

@@ -1,5 +1,5 @@
 use super::{
-    ParentProgress,
+    BatchStore, ParentProgress,
     buffer::{MAX_CHILD_REPORT_COUNT, ReportBuffer},
     message::{Cursor, Message, Report},
     reporter::find_first_height,
@@ -7,7 +7,7 @@ use super::{
     subscription::{Outcome, Subscription},
 };
 use crate::{Backlog, EntrySource, Parent, watch::Watch};
-use shardnote_ledger::testing::TestLedger;
+use shardnote_ledger::{LedgerError, testing::TestLedger};
 use shardnote_protocol::{
     block::Body,
     certificate::CertificateError,
@@ -72,6 +72,7 @@ impl Zone {
         append_reports(
             &self.committees,
             &self.buffer,
+            &BatchStore::default(),
             chain,
             vec![Arc::new(report)],
             0,
@@ -237,7 +238,18 @@ fn verifies_a_report_before_buffering_it() {
     let rows = [
         (
             modify(|r| r.outputs.clear()),
-            InvalidMessage::OutputsMismatch { height: 1 },
+            LedgerError::OutputsMismatch {
+                shard: ShardId(0),
+                height: 1,
+            }
+            .into(),
+        ),
+        (
+            Report {
+                outputs: create_batch().1,
+                ..zone.create_report(SHARD, 1, 0, false)
+            },
+            InvalidMessage::UnexpectedOutputs { height: 1 },
         ),
         (
             modify(|r| r.proof.header.height = 7),

@@ -11,7 +11,7 @@ use crate::{
     log::PromiseConflict,
     membership::get_leader_index,
     record_requests::RequestReceiver,
-    replica::Replica,
+    replica::{Replica, list_logged_blocks},
     runtime::{Runtime, run_blocking},
 };
 use commonware_cryptography::Signer;
@@ -272,7 +272,7 @@ impl<E: Runtime> Recovery<E> {
                 certificate.encode().encoding.to_vec(),
             ))
         });
-        let blocks = log.list_blocks_after(head.state.header.context.view);
+        let blocks = list_logged_blocks(log, &self.replica.batches, head.state.header.context.view);
         Ok(RecoveryResponse::LoggedBlocks(
             blocks,
             notarizations.collect(),

@@ -25,6 +25,8 @@ pub struct Disk {
     pub root_blocks: Arc<MemoryFiles>,
     /// Lives beside the key, outside the data directory.
     pub log: Arc<MemoryLogFiles>,
+    /// The journal of a zone node's outputs, which is beside the log.
+    pub batches: Arc<MemoryFiles>,
     pub has_free_space: Arc<AtomicBool>,
     pub latency: Arc<DiskLatency>,
 }
@@ -41,6 +43,7 @@ impl Disk {
             history: Arc::default(),
             root_blocks: Arc::default(),
             log: files,
+            batches: Arc::default(),
             latency: Arc::new(DiskLatency::new(clock, membership.local_peer)),
             has_free_space: Arc::new(AtomicBool::new(true)),
         }

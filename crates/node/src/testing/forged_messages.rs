@@ -99,7 +99,12 @@ impl MessageForger {
                 });
                 "false_cursor"
             }
+            delivery::Message::Outputs(batches) => {
+                Arc::make_mut(&mut batches.choose_mut(rng)?.1).pop()?;
+                "truncated_outputs"
+            }
             delivery::Message::Seal(_)
+            | delivery::Message::OutputsRequest(_)
             | delivery::Message::Progress(_)
             | delivery::Message::RootRequest(_)
             | delivery::Message::RootResponse(_) => return None,

@@ -29,7 +29,7 @@ use futures::stream::{self, BoxStream, StreamExt};
 use std::{collections::BTreeMap, num::NonZeroUsize, sync::Arc};
 
 /// The largest message on any channel: one block and its certificates.
-pub const MAX_MESSAGE_SIZE: usize = shardnote_protocol::block::MAX_BLOCK_SIZE + (1 << 20);
+pub const MAX_MESSAGE_SIZE: usize = shardnote_protocol::block::MAX_ATTACHED_BLOCK_SIZE + (1 << 20);
 
 /// The channels of the peer network. The discriminant is the channel number on the wire.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

@@ -89,6 +89,7 @@ impl Fixture {
         let replica = Replica {
             staging_directory: std::env::temp_dir(),
             gateways: Vec::new(),
+            batches: Arc::default(),
             membership: Arc::new(membership.unwrap()),
             committees: Arc::new(CommitteeTracker::new(network.genesis.clone(), &[])),
             timing: Timing::new(1000),

@@ -3,17 +3,11 @@
 use crate::{BlockPart, EntrySource};
 use borsh::{BorshDeserialize, BorshSerialize};
 use shardnote_protocol::{
-    block::{
-        Block, Body, MAX_BLOCK_REPORT_COUNT, MAX_BLOCK_SIZE, MAX_BLOCK_TRANSACTION_COUNT,
-        ShardReport,
-    },
+    block::{Block, Body, MAX_BLOCK_SIZE, MAX_BLOCK_TRANSACTION_COUNT},
     digest::Digest,
     encoding::get_encoded_size,
 };
-use std::{
-    collections::{BTreeMap, btree_map::Entry},
-    sync::Arc,
-};
+use std::collections::{BTreeMap, btree_map::Entry};
 
 pub(super) type Parts = BTreeMap<Digest, BlockPart>;
 
@@ -33,7 +27,7 @@ pub(crate) enum Message {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct AbbreviatedBlock {
     pub block: Block,
-    /// The index of the transaction or report of each missing part, ascending, and the part's digest.
+    /// The index of the transaction of each missing part, ascending, and the part's digest.
     pub references: Vec<(u16, Digest)>,
 }
 
@@ -41,36 +35,22 @@ impl AbbreviatedBlock {
     /// Leaves out the parts of `block` for whose digest `is_held` returns true.
     pub fn new(block: &Block, is_held: impl Fn(&Digest) -> bool) -> Self {
         let (mut block, mut references, mut next_index) = (block.clone(), Vec::new(), 0);
-        let mut add_reference = |digest: Option<Digest>| {
-            let reference = digest.filter(&is_held).map(|digest| (next_index, digest));
+        let mut add_reference = |digest: Digest| {
+            let reference = is_held(&digest).then_some((next_index, digest));
             references.extend(reference);
             next_index += 1;
             reference.is_some()
         };
-        match &mut block.body {
-            Body::Shard(body) => (body.transactions)
-                .retain(|transaction| !add_reference(Some(transaction.compute_full_digest()))),
-            Body::Zone(reports) => {
-                for report in reports {
-                    let batch = report.proof.header.batch_header();
-                    if add_reference(batch.map(|batch| batch.contents.outputs_digest)) {
-                        let (proof, outputs) = (report.proof.clone(), Vec::new());
-                        *report = Arc::new(ShardReport { proof, outputs });
-                    }
-                }
-            }
-            Body::Root(_) | Body::Pruned(_) => {}
+        if let Body::Shard(body) = &mut block.body {
+            (body.transactions)
+                .retain(|transaction| !add_reference(transaction.compute_full_digest()));
         }
         Self { block, references }
     }
 
     /// Rule BLOCK-3 limits the number of lookups that one message can cause.
     pub fn has_too_many_references(&self) -> bool {
-        self.references.len()
-            > match self.block.body {
-                Body::Shard(_) => MAX_BLOCK_TRANSACTION_COUNT,
-                _ => MAX_BLOCK_REPORT_COUNT,
-            }
+        self.references.len() > MAX_BLOCK_TRANSACTION_COUNT
     }
 
     /// Adds the referenced parts that `source` has to `parts`, and tells whether none is missing.
@@ -125,11 +105,6 @@ impl AbbreviatedBlock {
                     add_size(get_encoded_size(&transaction))?;
                     body.transactions.insert(index, transaction);
                 }
-                // The proof stays, because the receiver's copy may have other signers.
-                (Body::Zone(reports), BlockPart::Outputs(report)) => {
-                    add_size(report.outputs.iter().map(get_encoded_size).sum())?;
-                    Arc::make_mut(reports.get_mut(index)?).outputs = report.outputs.clone();
-                }
                 _ => return None,
             }
         }
@@ -147,13 +122,12 @@ mod tests {
         block::ShardBody,
         chain::{ChainId, ShardId},
         encoding::{decode, encode},
-        header::Summary,
-        settlement::{BatchContents, compute_outputs_digest},
         testing::TestNetwork,
         transaction::{ProofBytes, Shape},
     };
+    use std::sync::Arc;
 
-    /// Returns a shard block of three transactions, a zone block with its report, and their parts.
+    /// Returns a shard block of three transactions, a zone block, and their parts.
     fn create_blocks() -> ([Block; 2], Parts) {
         let (ledger, rng) = (
             TestLedger::new(TestNetwork::new(0, 2, 1)),
@@ -165,32 +139,17 @@ mod tests {
             transactions: (0..3).map(generate).map(Arc::new).collect(),
             mint: None,
         };
-        let mut parts = Parts::from_iter(body.transactions.iter().map(|transaction| {
+        let parts = Parts::from_iter(body.transactions.iter().map(|transaction| {
             (
                 transaction.compute_full_digest(),
                 BlockPart::Transaction(transaction.clone()),
             )
         }));
-        let mut header = ledger.chains[&ChainId::Shard(ShardId(0))]
+        let header = ledger.chains[&ChainId::Shard(ShardId(0))]
             .state
             .header
             .clone();
-        let outputs = body.collect_outputs();
-        let outputs_digest = compute_outputs_digest(&outputs);
-        let Summary::Shard(summary) = &mut header.summary else {
-            panic!("a shard has a header of another tier");
-        };
-        summary.batch_count = 1;
-        summary.batch = Some(BatchContents {
-            root: summary.local_root,
-            outputs_digest,
-            output_count: 6,
-            transfer_count: 3,
-        });
-        let proof = ledger.network.certify_header(&header);
-        let report = Arc::new(ShardReport { proof, outputs });
-        parts.insert(outputs_digest, BlockPart::Outputs(report.clone()));
-        let bodies = [Body::Shard(body), Body::Zone(vec![report])];
+        let bodies = [Body::Shard(body), Body::Zone(Vec::new())];
         (
             bodies.map(|body| Block {
                 header: header.clone(),
@@ -203,7 +162,7 @@ mod tests {
     #[test]
     fn restores_the_exact_block_for_every_set_of_held_parts() {
         let (blocks, parts) = create_blocks();
-        for mask in 0..16_u32 {
+        for mask in 0..8_u32 {
             let held = Parts::from_iter(
                 (0..)
                     .zip(parts.clone())
@@ -263,22 +222,21 @@ mod tests {
     fn refuses_references_that_fit_no_entry_or_exceed_the_block_size() {
         let (blocks, parts) = create_blocks();
         let [shard, zone] = blocks.map(|block| AbbreviatedBlock::new(&block, |_| true));
-        for (valid, other_tier) in [(&shard, &zone), (&zone, &shard)] {
-            let (index, digest) = valid.references[0];
-            for references in [
-                vec![(9, digest)],
-                other_tier.references.clone(),
-                vec![(index, digest); 8000],
-            ] {
-                let forged = AbbreviatedBlock {
-                    references,
-                    ..valid.clone()
-                };
-                assert_eq!(
-                    forged.expand_block(|digest| parts.get(digest).cloned()),
-                    None
-                );
-            }
+        let (index, digest) = shard.references[0];
+        let rows = [
+            (&shard, vec![(9, digest)]),
+            (&shard, vec![(index, digest); 8000]),
+            (&zone, shard.references.clone()),
+        ];
+        for (valid, references) in rows {
+            let forged = AbbreviatedBlock {
+                references,
+                ..valid.clone()
+            };
+            assert_eq!(
+                forged.expand_block(|digest| parts.get(digest).cloned()),
+                None
+            );
         }
     }
 }

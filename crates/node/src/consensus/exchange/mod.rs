@@ -1,7 +1,7 @@
 //! Distributes blocks inside the committee, without the parts that their receivers already hold.
 //!
-//! Packet loss limits each TCP connection to about 1 MB/s, which is less than a zone's blocks need.
-//! Transactions and reports reach every member over many connections, so a block only refers to them.
+//! Packet loss limits each TCP connection to about 1 MB/s, which is less than a busy shard's blocks need.
+//! Transactions reach every member over many connections, so a block only refers to them.
 //!
 //! - **A leader proposes.** It replaces each part that has reached the committee by its digest.
 //! - **A voter lacks a part.** It waits briefly, and then asks the leader for the parts that it lacks.
