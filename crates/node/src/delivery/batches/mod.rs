@@ -13,6 +13,8 @@
 
 mod fetch;
 mod server;
+#[cfg(test)]
+mod signature_experiment;
 mod store;
 #[cfg(test)]
 mod tests;
