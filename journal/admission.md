@@ -35,6 +35,7 @@ The gateway had its own cores, and 7,500/s were offered. The rows accumulate.
 | The same at nice 0 | 1,919 | 189 | 3.4 s | 0.52 s |
 
 - These runs had a deadline of 2.3 s. It is now 2 s, because a jump to three times a zone's capacity took 2,988 ms in simulated time.
+- With rounds, that jump took 3,069 ms even so. The surge limit therefore trusts only two thirds of the peak rate.
 - The first three steps did not help by themselves. Starved workers also delayed the refusals, and a copy of a gossiped transaction
   waited behind all gossip, and with it the reply to its whole request.
 - **The bounds cost throughput**, 16 to 40% in these runs. Blocks are smaller, and copies that time out lower the throttle's rate.

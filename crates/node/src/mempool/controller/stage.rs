@@ -3,7 +3,7 @@
 //! Each finalized block that passes work of this shard is a *sample*. All times are on this node's clock.
 //!
 //! - **The chain keeps up.** Its rate shows only the load, not its capacity, so it has no limit.
-//! - **Its oldest work is old.** The *surge limit* applies. It assumes the chain's peak rate, and has
+//! - **Its oldest work is old.** The *surge limit* applies. It follows the chain's peak rate, and has
 //!   room for a stall of any length under the earlier load, so no leader can close it to a steady load.
 //! - **It is saturated**: more blocks than leaders can be Byzantine have each left old work waiting.
 //!   Its mean rate over those blocks is then its capacity, and sets the *window*.
@@ -24,6 +24,8 @@ const WINDOW_BASE: usize = 128;
 const MIN_WINDOW: usize = 512;
 /// Admits the start of traffic on an idle shard.
 const MIN_SURGE_LIMIT: usize = 1024;
+/// The peak is the best of many short measurements, each of which can hold one block too many.
+const TRUSTED_PEAK_PERCENT: u64 = 67;
 /// While clients are refused, the queue shortens by one part in this many of the time that passes.
 const SHORTENING_DIVISOR: u32 = 3;
 /// Afterwards it grows back this slowly, so that a slight overload does not refill it between refusals.
@@ -227,7 +229,9 @@ impl Stage {
         // Without a time at which a parent kept up, its rate says nothing about the earlier load.
         let steady_rate = self.steady_rate.filter(|_| is_behind)?;
         let stall_count = predict_count(steady_rate, age_ms + convert_to_ms(timeouts.shard_delay));
-        Some(MIN_SURGE_LIMIT.max(predict_count(self.peak_rate, delay_ms).max(stall_count)))
+        Some(MIN_SURGE_LIMIT.max(
+            predict_count(self.peak_rate * TRUSTED_PEAK_PERCENT / 100, delay_ms).max(stall_count),
+        ))
     }
 
     fn newest_sample(&self) -> &Sample {
