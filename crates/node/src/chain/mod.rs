@@ -79,6 +79,8 @@ struct Shared {
     participation: Mutex<Participation>,
     /// The node answers clients only from a head of at least this view.
     min_served_view: AtomicU64,
+    /// Rule START-1: the node votes for no block up to this view.
+    start_view: AtomicU64,
     failure: Arc<Failure>,
 }
 
@@ -164,6 +166,7 @@ impl FinalizedChain {
             received_seal: Mutex::default(),
             participation: Mutex::default(),
             min_served_view: AtomicU64::new(u64::MAX),
+            start_view: AtomicU64::new(0),
             store,
             failure,
         })))
@@ -199,6 +202,10 @@ impl FinalizedChain {
         self.0.min_served_view.fetch_min(view, Ordering::Relaxed);
     }
 
+    pub(crate) fn raise_start_view(&self, view: u64) {
+        self.0.start_view.fetch_max(view, Ordering::Relaxed);
+    }
+
     /// Rule LOG-5: whether the head includes every block that was final when the node started.
     pub(crate) fn has_recovered_head(&self) -> bool {
         let head_view = self.0.head.read(|head| head.state.header.context.view);
@@ -206,10 +213,12 @@ impl FinalizedChain {
     }
 
     /// The phase that clients see. A restarted node votes at once, but counts as catching up until
-    /// [`Self::has_recovered_head`].
+    /// [`Self::has_recovered_head`], and until it has passed its start bound. Before that it is no part
+    /// of a block's quorum, so the next restart could stall the chain.
     pub(crate) fn reported_phase(&self) -> Phase {
+        let is_barred = self.view().0 <= self.0.start_view.load(Ordering::Relaxed);
         match self.phase() {
-            Phase::Voting if !self.has_recovered_head() => Phase::CatchingUp,
+            Phase::Voting if !self.has_recovered_head() || is_barred => Phase::CatchingUp,
             phase => phase,
         }
     }

@@ -79,6 +79,7 @@ impl<E: Runtime> Recovery<E> {
             tracing::info!(?bound, "START-1: bounded the earlier votes");
             // Rule LOG-5: the signers of a final block hold its notarization.
             (self.replica.chain).lower_min_served_view(bound.view - BOUND_MARGIN);
+            self.replica.chain.raise_start_view(bound.view);
             run_blocking(&self.context, move || log.set_start_bound(bound)).await?;
         }
     }
