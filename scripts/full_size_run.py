@@ -57,8 +57,9 @@ def plan_machines(options: argparse.Namespace) -> list[Machine]:
     return machines
 
 
-def get_group(machine: Machine) -> tuple[str, str]:
-    return machine.role, machine.site
+def get_group(machine: Machine) -> tuple[bool, str, str]:
+    """Node hosts come first, because they load their state before the others are needed."""
+    return machine.role != "node", machine.role, machine.site
 
 
 def build_command(options: argparse.Namespace, *arguments: object) -> list[str]:
@@ -107,7 +108,7 @@ def generate_network(options: argparse.Namespace) -> None:
         json.dumps(
             [
                 {"role": role, "site": site, "count": len(list(group))}
-                for (role, site), group in groups
+                for (_, role, site), group in groups
             ]
         )
     )
