@@ -317,6 +317,8 @@ impl Measurement {
             .map(|(role, core_count)| (role, round_to_hundredths(*core_count)))
             .collect();
         let seals = &self.transfers_per_seal;
+        let violations =
+            (self.violations.iter().cloned()).chain(self.member_path.list_violations());
         let mut report = json!({
             "settled_per_second": round_to_hundredths(settled_per_second),
             "p50_ms": summary.p50_ms,
@@ -324,7 +326,7 @@ impl Measurement {
             "max_ms": summary.max_ms,
             "transfer_count": summary.count,
             "unsettled_count": unsettled_count,
-            "violations": self.violations,
+            "violations": Vec::from_iter(violations),
             "latencies": latencies,
             "windows": describe_windows(self.windows.iter().map(Histogram::to_summary)),
             "shard_windows": shard_windows.collect::<Vec<_>>(),

@@ -129,6 +129,13 @@ impl MemberMeasurement {
         self.outage_windows.extend(part.outage_windows);
     }
 
+    /// Returns one violation for each step that has failed.
+    pub(crate) fn list_violations(&self) -> impl Iterator<Item = String> {
+        self.failure_counts.iter().map(|(step, count)| {
+            format!("member_path: step={step} has failed with failure_count={count}")
+        })
+    }
+
     /// Returns the keys of the report. `transfers_per_second` is the rate of the whole load.
     pub(crate) fn to_report(&self, transfers_per_second: f64) -> Map<String, Value> {
         if self.windows.is_empty() {
@@ -283,6 +290,19 @@ impl MemberMeasurement {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn failed_steps_of_all_parts_are_violations() {
+        let [mut first, mut second] = <[MemberMeasurement; 2]>::default();
+        assert_eq!(first.list_violations().count(), 0);
+        first.add_failure("payment");
+        second.add_failure("payment");
+        first.add_part(second);
+        assert_eq!(
+            Vec::from_iter(first.list_violations()),
+            ["member_path: step=payment has failed with failure_count=2"]
+        );
+    }
 
     #[test]
     fn divides_baseline_cpu_by_all_transfers_and_the_rest_by_payments() {
