@@ -15,7 +15,7 @@ use shardnote_api::proto::gateway_server::GatewayServer;
 use shardnote_api::proto::ingest_server::IngestServer;
 use shardnote_api::proto::records_server::RecordsServer;
 use shardnote_api::proto::tables_server::TablesServer;
-use shardnote_api::server::{ServerOptions, serve_router};
+use shardnote_api::server::{Scheduler, ServerOptions, serve_router};
 use shardnote_api::service::require_network_id;
 use shardnote_api::{ClientOptions, add_key_change_service};
 use shardnote_protocol::chain::ChainId;
@@ -36,7 +36,7 @@ use crate::fences::{BatchPacer, FenceBatcher, FenceSource};
 use crate::forwarding::{Forwarder, GrpcIo, ProofScreen};
 use crate::ingest::{IngestService, start_following};
 use crate::ledger::{Ledger, Source};
-use crate::monitoring::Monitor;
+use crate::monitoring::{Monitor, WorkloadMetrics};
 use crate::paying::PaymentReader;
 use crate::queries::ArchiveReader;
 use crate::reads::SegmentReader;
@@ -69,6 +69,13 @@ struct Settings {
     server_options: ServerOptions,
     /// The basis of every connection to another server.
     client_options: ClientOptions,
+}
+
+/// What the workers that pass over tables share with the rest of the process.
+#[derive(Clone, Default)]
+pub(crate) struct WorkerContext {
+    pub scheduler: Arc<Scheduler>,
+    pub metrics: Arc<WorkloadMetrics>,
 }
 
 /// A gateway while its parts are being started.
@@ -263,6 +270,13 @@ impl Assembly {
         self.tasks.spawn(async { Ok(task.await) });
     }
 
+    fn get_workers(&self) -> WorkerContext {
+        WorkerContext {
+            scheduler: self.settings.server_options.scheduler.clone(),
+            metrics: self.monitor.workload(),
+        }
+    }
+
     /// Fills the ledger from the nodes.
     fn start_ingest(&mut self, routes: Routes, reader: ArchiveReader) -> (Routes, FenceSource) {
         let tracker = reader.archive.committees.clone();
@@ -350,14 +364,14 @@ impl Assembly {
                 .spawn(check_root_record(self.ledger.clone(), path));
         }
         let (key, ledger) = (operator_key.as_ref(), self.ledger.clone());
-        let scheduler = &self.settings.server_options.scheduler;
+        let workers = self.get_workers();
         let Some(tables) = TableService::start(
             config,
             network,
             key,
             client_options,
             ledger,
-            scheduler,
+            &workers,
             &mut self.tasks,
         )?
         else {
@@ -383,12 +397,12 @@ impl Assembly {
         let Some(key) = operator_key.as_ref().filter(|_| has_records) else {
             return routes;
         };
-        let scheduler = &self.settings.server_options.scheduler;
+        let workers = self.get_workers();
         let service = RecordService::start(
             network,
             key,
             client_options,
-            scheduler,
+            &workers,
             &self.ledger,
             &mut self.tasks,
         );

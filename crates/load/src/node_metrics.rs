@@ -1,4 +1,4 @@
-//! Sums the stage histograms and the counters of a network's nodes, by tier.
+//! Sums the stage histograms and the counters of a network's nodes by tier, and of its gateways by role.
 
 use std::collections::BTreeMap;
 
@@ -17,13 +17,15 @@ type Samples = BTreeMap<String, f64>;
 pub(crate) struct MetricsSnapshot(BTreeMap<(&'static str, String), Samples>);
 
 impl MetricsSnapshot {
-    /// Asks every node among `processes`.
+    /// Asks all `processes`.
     pub async fn fetch(client: &MetricsClient, processes: &[Process]) -> Self {
         let nodes = processes.iter().map(|process| async {
-            let tier = match process.chain()? {
-                ChainId::Shard(_) => "shard",
-                ChainId::Zone(_) => "zone",
-                ChainId::Root => "root",
+            let tier = match (process.chain(), process.part) {
+                (Some(ChainId::Shard(_)), _) => "shard",
+                (Some(ChainId::Zone(_)), _) => "zone",
+                (Some(ChainId::Root), _) => "root",
+                (None, Some(part)) => part.role.name(),
+                (None, None) => "gateway",
             };
             let text = client.fetch_text(process).await?;
             Some(((tier, process.name.clone()), parse_samples(&text)))
@@ -57,18 +59,22 @@ impl MetricsSnapshot {
 fn parse_samples(text: &str) -> Samples {
     let parse_line = |line: &str| {
         let line = line.strip_prefix("shardnote_").unwrap_or(line);
-        let (name, value) = line.strip_prefix("node_")?.rsplit_once(' ')?;
+        let (name, value) = (line
+            .strip_prefix("node_")
+            .or(line.strip_prefix("gateway_"))?)
+        .rsplit_once(' ')?;
         Some((name.to_owned(), value.parse().ok()?))
     };
     text.lines().filter_map(parse_line).collect()
 }
 
-/// Leaves out the counters of Commonware's components, which have labels for each peer.
+/// Leaves out the counters of Commonware's components and of single chains, which have many labels.
 fn describe_counters(totals: &Samples) -> Value {
     let is_own = |name: &str| {
         let components = ["simplex_", "marshal_", "broadcast_", "backfill_"];
-        !(name.strip_prefix("replica_consensus_"))
-            .is_some_and(|name| components.iter().any(|prefix| name.starts_with(prefix)))
+        !name.contains("{chain=")
+            && !(name.strip_prefix("replica_consensus_"))
+                .is_some_and(|name| components.iter().any(|prefix| name.starts_with(prefix)))
     };
     (totals.iter())
         .filter(|(name, value)| name.contains("_total") && is_own(name) && **value > 0.0)

@@ -15,6 +15,7 @@ use shardnote_pir::operator::TableMetrics;
 use shardnote_protocol::chain::ChainId;
 use shardnote_protocol::version::Release;
 
+use super::WorkloadMetrics;
 use super::report::{ChainReport, StatusReport};
 
 const PREFIX: &str = ServerRole::Gateway.get_metrics_prefix();
@@ -24,6 +25,7 @@ type Label = [(&'static str, String); 1];
 /// The counters that no report contains.
 pub struct Counters {
     server: Arc<ServerCounters>,
+    pub workload: Arc<WorkloadMetrics>,
     submissions: Family<[(&'static str, &'static str); 1], Counter>,
     invalid_responses: Family<Label, Counter>,
 }
@@ -32,6 +34,7 @@ impl Counters {
     pub fn new(server: Arc<ServerCounters>) -> Self {
         Self {
             server,
+            workload: Arc::default(),
             submissions: Family::default(),
             invalid_responses: Family::default(),
         }
@@ -142,6 +145,7 @@ impl Counters {
             ConstGauge::new(unsent_bytes),
         );
         register_report_gauges(&mut registry, report);
+        self.workload.register(&mut registry);
         if let Some(tables) = tables {
             register_table_metrics(&mut registry, tables);
         }

@@ -7,6 +7,7 @@ mod metrics;
 mod node_probe;
 mod operator_probe;
 mod report;
+mod workload;
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
@@ -43,6 +44,7 @@ use self::metrics::Counters;
 use self::node_probe::NodeProbe;
 use self::operator_probe::OperatorProbes;
 use self::report::StatusReport;
+pub use self::workload::WorkloadMetrics;
 use crate::GatewayError;
 use crate::committee::Committees;
 use crate::feed::BlockRecord;
@@ -143,6 +145,10 @@ impl Monitor {
             awaited_leaf_count: Mutex::new((0, Instant::now())),
             ledger,
         }
+    }
+
+    pub fn workload(&self) -> Arc<WorkloadMetrics> {
+        self.counters.workload.clone()
     }
 
     pub fn watch_tables(&self, tables: Arc<Tables>) {

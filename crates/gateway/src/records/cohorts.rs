@@ -6,16 +6,17 @@ use std::sync::Arc;
 use futures::{FutureExt, StreamExt, TryFutureExt, stream};
 use shardnote_api::ApiError;
 use shardnote_api::proto::Payload;
-use shardnote_pir::RecordRequest;
-use shardnote_pir::operator::records::{Cohort, MAX_COHORT_SLOT_COUNT, MemberReply};
-use tokio::sync::mpsc;
+use shardnote_pir::operator::records::{
+    Cohort, MAX_COHORT_SLOT_COUNT, MemberReply, OWN_SOURCE_INDEX, RecentLedger,
+};
+use shardnote_pir::{RecordReply, RecordRequest};
+use tokio::sync::mpsc::{self, error::TrySendError};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::passes::PassQueue;
 use super::peers::CohortPeers;
-use super::{MAX_NEW_MEMBER_COUNT, RecordState, Task};
-use crate::queue_share::Reservation;
+use super::{MAX_NEW_MEMBER_COUNT, RecordState, SlotReservation, Task};
 
 /// Cohorts start at most this often in an epoch. A stream misses nothing by starting late.
 const STARTS_PER_EPOCH: u32 = 8;
@@ -27,11 +28,11 @@ const MINT_CHECKS_PER_EPOCH: u32 = 100;
 type ReplySender = mpsc::Sender<Result<Payload, ApiError>>;
 
 /// A valid request.
-pub struct NewMember {
+pub(super) struct NewMember {
     pub request: RecordRequest,
     pub slot_count: usize,
     pub replies: ReplySender,
-    pub reservation: Reservation,
+    pub reservation: SlotReservation,
 }
 
 pub(super) struct CohortRunner {
@@ -103,22 +104,50 @@ impl CohortRunner {
             while let Some((source_index, message)) = next {
                 match message {
                     Some(answer) => {
+                        if source_index != OWN_SOURCE_INDEX
+                            && let Some(answer) = &answer
+                            && let Some(time_ms) = self.state.read_ledger().find_seal_time(answer)
+                        {
+                            self.state.metrics.peer_answered.observe_age(time_ms);
+                        }
                         cohort.accept_message(source_index, answer, started_at.elapsed())
                     }
                     None => cohort.fail_source(source_index),
                 }
                 next = messages.next().now_or_never().flatten();
             }
-            cohort.send_replies(&self.state.read_ledger(), started_at.elapsed(), send_reply);
+            let ledger = self.state.read_ledger();
+            cohort.send_replies(&ledger, started_at.elapsed(), |sender, reply| {
+                self.send_reply(&ledger, sender, reply)
+            });
         }
     }
-}
 
-fn send_reply(sender: &ReplySender, reply: MemberReply) -> bool {
-    let reply = reply.map_err(|failure| ApiError::Unreachable {
-        detail: failure.to_string(),
-    });
-    sender
-        .try_send(reply.map(|reply| Payload::from_value(&reply)))
-        .is_ok()
+    /// Returns whether the wallet's stream has taken `reply`.
+    fn send_reply(&self, ledger: &RecentLedger, sender: &ReplySender, reply: MemberReply) -> bool {
+        let metrics = &self.state.metrics;
+        let end_cause = match &reply {
+            Ok(RecordReply::Update(update)) => {
+                (update.answers.iter())
+                    .filter_map(|answer| ledger.find_seal_time(answer))
+                    .for_each(|time_ms| metrics.updated.observe_age(time_ms));
+                None
+            }
+            Ok(RecordReply::Heartbeat) => None,
+            Ok(RecordReply::PeerFailed(_)) => Some("peer_failed"),
+            Ok(RecordReply::Expired) => Some("expired"),
+            Err(_) => Some("entry_failed"),
+        };
+        let reply = reply.map_err(|failure| ApiError::Unreachable {
+            detail: failure.to_string(),
+        });
+        let result = sender.try_send(reply.map(|reply| Payload::from_value(&reply)));
+        let end_cause = match &result {
+            Ok(()) => end_cause,
+            Err(TrySendError::Full(_)) => Some("unread"),
+            Err(TrySendError::Closed(_)) => Some("closed"),
+        };
+        end_cause.inspect(|cause| metrics.record_stream_ends.count_event(cause));
+        result.is_ok()
+    }
 }

@@ -25,6 +25,7 @@ pub(super) async fn follow_seals(ledger: Arc<Ledger>, state: Arc<RecordState>) -
                 () = ledger.wait_for_height(ChainId::Root, epoch + MAX_BACKLOG_BLOCK_COUNT) => break,
                 seal = ledger.wait_for_seal(epoch) => seal,
             };
+            (state.metrics.sealed).observe_age(seal.status.proof.header.context.timestamp_ms);
             let state = state.clone();
             let append_seal = move || {
                 let batches = seal.batches.iter().map(|(decision, batch)| SealedBatch {

@@ -202,7 +202,7 @@ fn measure_wait_cost() {
     let (started_at, mut tasks) = (Instant::now() + Duration::from_secs(1), JoinSet::new());
     for ((key, runtime), listener) in keys.iter().zip(&runtimes).zip(listeners) {
         let _guard = runtime.enter();
-        let service = RecordService::new(&network, key, &options, &Arc::default(), &mut tasks);
+        let service = RecordService::new(&network, key, &options, &Default::default(), &mut tasks);
         let (workload, state) = (workload.clone(), service.state.clone());
         let feed = move || {
             workload.feed_operator(&state, started_at);

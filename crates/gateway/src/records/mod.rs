@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use shardnote_api::proto::{Payload, records_server};
-use shardnote_api::server::{ConnectionQuota, Scheduler};
+use shardnote_api::server::ConnectionQuota;
 use shardnote_api::service::{PayloadStream, decode_request, get_client_quota};
 use shardnote_api::{ApiError, ClientOptions};
 use shardnote_pir::operator::OperatorIdentity;
@@ -31,6 +31,8 @@ use self::passes::PassQueue;
 use self::peers::CohortPeers;
 use crate::GatewayError;
 use crate::ledger::Ledger;
+use crate::monitoring::WorkloadMetrics;
+use crate::process::WorkerContext;
 use crate::queue_share::{Reservation, SharedCapacity};
 use crate::tables::convert_error;
 
@@ -49,6 +51,20 @@ struct RecordState {
     /// Changes with each seal that adds a table.
     table_end: watch::Sender<u64>,
     epoch: Duration,
+    metrics: Arc<WorkloadMetrics>,
+}
+
+/// The slots of a standing query or of a cohort. Dropping it frees them.
+struct SlotReservation {
+    _capacity: Reservation,
+    slot_count: usize,
+    metrics: Arc<WorkloadMetrics>,
+}
+
+impl Drop for SlotReservation {
+    fn drop(&mut self) {
+        self.metrics.record_slots.dec_by(self.slot_count as i64);
+    }
 }
 
 pub struct RecordService {
@@ -70,6 +86,9 @@ impl RecordState {
     }
 
     fn append_seal(&self, seal: PreparedSeal) {
+        for table in seal.tables() {
+            self.metrics.built.observe_age(table.seal_timestamp_ms());
+        }
         let mut ledger = self.write_ledger();
         ledger.append_seal(seal);
         let end = ledger.get_table_end();
@@ -84,11 +103,11 @@ impl RecordService {
         network: &Network,
         operator_key: &OperatorKey,
         client_options: &ClientOptions,
-        scheduler: &Arc<Scheduler>,
+        workers: &WorkerContext,
         ledger: &Arc<Ledger>,
         tasks: &mut JoinSet<Task>,
     ) -> Self {
-        let service = Self::new(network, operator_key, client_options, scheduler, tasks);
+        let service = Self::new(network, operator_key, client_options, workers, tasks);
         tasks.spawn(feed::follow_seals(ledger.clone(), service.state.clone()));
         for shard in network.genesis.list_shards() {
             tasks.spawn(feed::follow_shard(
@@ -104,7 +123,7 @@ impl RecordService {
         network: &Network,
         operator_key: &OperatorKey,
         client_options: &ClientOptions,
-        scheduler: &Arc<Scheduler>,
+        workers: &WorkerContext,
         tasks: &mut JoinSet<Task>,
     ) -> Self {
         let genesis = &network.genesis;
@@ -112,8 +131,9 @@ impl RecordService {
             ledger: RwLock::new(RecentLedger::new(genesis.timing.epoch_ms)),
             table_end: watch::Sender::new(0),
             epoch: Duration::from_millis(genesis.timing.epoch_ms),
+            metrics: workers.metrics.clone(),
         });
-        let passes = PassQueue::start(state.clone(), scheduler, tasks);
+        let passes = PassQueue::start(state.clone(), &workers.scheduler, tasks);
         let runner = CohortRunner {
             state: state.clone(),
             passes: passes.clone(),
@@ -135,16 +155,29 @@ impl RecordService {
         &self,
         quota: &ConnectionQuota,
         slot_count: usize,
-    ) -> Result<Reservation, ApiError> {
-        let refuse = |detail| ApiError::Overloaded { detail };
+    ) -> Result<SlotReservation, ApiError> {
         if self.passes.is_late() {
-            return Err(refuse("the passes over the record tables are late".into()));
+            self.count_refusal("late");
+            let detail = "the passes over the record tables are late".into();
+            return Err(ApiError::Overloaded { detail });
         }
-        (self.capacity.reserve_bytes(quota.id(), slot_count)).ok_or_else(|| {
-            refuse(format!(
+        let Some(capacity) = self.capacity.reserve_bytes(quota.id(), slot_count) else {
+            self.count_refusal("full");
+            let detail = format!(
                 "the client's share of the {MAX_TOTAL_SLOT_COUNT} slots of standing queries is full"
-            ))
+            );
+            return Err(ApiError::Overloaded { detail });
+        };
+        self.state.metrics.record_slots.inc_by(slot_count as i64);
+        Ok(SlotReservation {
+            _capacity: capacity,
+            slot_count,
+            metrics: self.state.metrics.clone(),
         })
+    }
+
+    fn count_refusal(&self, cause: &'static str) {
+        self.state.metrics.record_refusals.count_event(cause);
     }
 }
 
@@ -162,10 +195,12 @@ impl records_server::Records for RecordService {
         let (shard, slot_count) = (request.shard, request.count_slots().map_err(convert_error)?);
         let ledger = self.state.read_ledger();
         if !ledger.is_ready(shard) {
+            self.count_refusal("not_ready");
             let detail = format!("the gateway has no recent seal or no block of shard={shard}");
             return Err(ApiError::NotFound { detail }.into());
         }
         if !ledger.can_start_stream(&request) {
+            self.count_refusal("expired");
             let reply = Payload::from_value(&RecordReply::Expired);
             return Ok(Response::new(stream::iter([Ok(reply)]).boxed()));
         }
@@ -176,9 +211,12 @@ impl records_server::Records for RecordService {
             replies,
             reservation: self.reserve_slots(&quota, slot_count)?,
         };
-        (self.new_members.try_send(member)).map_err(|_| ApiError::Overloaded {
-            detail: format!("{MAX_NEW_MEMBER_COUNT} standing queries are waiting to start"),
+        (self.new_members.try_send(member)).map_err(|_| {
+            self.count_refusal("full");
+            let detail = format!("{MAX_NEW_MEMBER_COUNT} standing queries are waiting to start");
+            ApiError::Overloaded { detail }
         })?;
+        self.state.metrics.record_streams.inc();
         let replies = stream::poll_fn(move |context| receiver.poll_recv(context));
         let replies = replies.map(|reply| Ok(reply?));
         Ok(Response::new(replies.boxed()))

@@ -148,8 +148,14 @@ impl PassQueue {
             self.0.has_jobs.notify_one();
         }
         drop(queue);
-        let answers = answer_cohorts(&table, &Vec::from_iter(jobs.iter().map(|job| &*job.shares)));
+        let (cohorts, metrics) = (
+            Vec::from_iter(jobs.iter().map(|job| &*job.shares)),
+            &self.0.records.metrics,
+        );
+        let answers =
+            (metrics.record_passes).measure_pass(slot_count, || answer_cohorts(&table, &cohorts));
         for (job, answer) in jobs.into_iter().zip(answers) {
+            metrics.answered.observe_age(table.seal_timestamp_ms());
             // The stream may have been cancelled.
             drop(job.reply.send(answer));
         }

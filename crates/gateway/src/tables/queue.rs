@@ -4,13 +4,14 @@ use std::num::NonZero;
 use std::sync::Arc;
 
 use shardnote_api::ApiError;
-use shardnote_api::server::{Priority, ResponseReservation, Scheduler};
+use shardnote_api::server::{Priority, ResponseReservation};
 use shardnote_pir::operator::{Job, MAX_BATCH_JOB_COUNT, TableError, Tables};
 use tokio::sync::{Mutex, mpsc, oneshot};
 use tokio::task::JoinSet;
 
 use super::{Task, convert_error};
 use crate::GatewayRole;
+use crate::process::WorkerContext;
 use crate::queue_share::{Reservation, SharedCapacity};
 
 /// The jobs that wait for a worker or run. A client may hold no more than remain free.
@@ -30,7 +31,7 @@ impl JobQueue {
     pub fn start(
         tables: &Arc<Tables>,
         role: GatewayRole,
-        scheduler: &Arc<Scheduler>,
+        workers: &WorkerContext,
         tasks: &mut JoinSet<Task>,
     ) -> Self {
         let (sender, receiver) = mpsc::channel(MAX_QUEUED_JOB_COUNT);
@@ -45,7 +46,7 @@ impl JobQueue {
         for _ in 0..worker_count {
             tasks.spawn(run_worker(
                 tables.clone(),
-                scheduler.clone(),
+                workers.clone(),
                 receiver.clone(),
             ));
         }
@@ -82,7 +83,7 @@ impl JobQueue {
 /// Takes all waiting jobs at once, so that batches grow with the load.
 async fn run_worker(
     tables: Arc<Tables>,
-    scheduler: Arc<Scheduler>,
+    WorkerContext { scheduler, metrics }: WorkerContext,
     queue: Arc<Mutex<mpsc::Receiver<QueuedJob>>>,
 ) -> Task {
     loop {
@@ -98,10 +99,10 @@ async fn run_worker(
         }
         batch.retain(|(_, (reply, ..))| !reply.is_closed());
         let (jobs, replies): (Vec<_>, Vec<_>) = batch.into_iter().unzip();
-        let tables = tables.clone();
-        let answers = scheduler
-            .run_task(Priority::TablePass, move || tables.answer_jobs(jobs))
-            .await?;
+        let (tables, metrics) = (tables.clone(), metrics.clone());
+        let run_pass =
+            move || (metrics.table_passes).measure_pass(jobs.len(), || tables.answer_jobs(jobs));
+        let answers = scheduler.run_task(Priority::TablePass, run_pass).await?;
         for ((reply, _reservation, _share), answer) in replies.into_iter().zip(answers) {
             // The client may have cancelled its request.
             drop(reply.send(answer));

@@ -95,6 +95,14 @@ async fn streams_the_certified_record_of_a_key_and_names_a_failed_peer() {
     );
     let commitments = Vec::from_iter(paid.iter().map(|record| record.output.commitment));
     assert_eq!((commitments, unpaid.len()), (vec![output.commitment], 0));
+    for name in [
+        "record_streams_total",
+        "record_queries_total",
+        "stage_updated_seconds_count",
+    ] {
+        let count = operators.entry_gateway().get_metric(name).await;
+        assert!(count >= Some(2.0), "{name}={count:?}");
+    }
 
     // Operator 3 stops, 4 is silent, 5 is not listed, and 0 is the entry gateway itself.
     let (reader, client) = (
@@ -110,6 +118,9 @@ async fn streams_the_certified_record_of_a_key_and_names_a_failed_peer() {
     for replies in streams {
         assert_eq!(wait_for_peer_failure(replies).await.peer_index, 0);
     }
+    let name = "record_stream_ends_total{cause=\"peer_failed\"}";
+    wait_until(async || (operators.entry_gateway().get_metric(name).await? >= 4.0).then_some(()))
+        .await;
 }
 
 #[tokio::test]

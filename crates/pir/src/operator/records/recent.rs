@@ -15,7 +15,7 @@ use shardnote_protocol::{
 use super::{nodes::RecentNodes, table::RecordTable, ticks::PreparedSeal};
 use crate::{
     operator::{Result, TableError},
-    records::messages::{RecordRequest, RecordUpdate},
+    records::messages::{RecordRequest, RecordUpdate, TableAnswer},
 };
 
 /// 6 s at the peak, which exceeds a wallet's failover.
@@ -132,6 +132,12 @@ impl RecentLedger {
             return Err(TableError::NoRecordTable { position });
         }
         Ok(self.tables.get(self.count_tables_before(position)).cloned())
+    }
+
+    /// Returns the timestamp of the last seal of the table of `answer`, if that table is kept.
+    pub fn find_seal_time(&self, answer: &TableAnswer) -> Option<u64> {
+        let table = (self.tables).get(self.count_tables_before(answer.header.first_position))?;
+        (table.header == answer.header).then(|| table.seal_timestamp_ms())
     }
 
     /// Tells whether the ledger has a seal and a block of `shard`.

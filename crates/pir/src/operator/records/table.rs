@@ -7,6 +7,7 @@ use shardnote_protocol::{
     block::MAX_BATCH_OUTPUT_COUNT,
     digest::Digest,
     field::FieldElement,
+    header::Header,
     poseidon::Domain,
     tag::LookupKey,
     tree::{ARITY, get_empty_node},
@@ -29,6 +30,7 @@ pub(super) const MAX_RECORD_COUNT: usize = ROW_COUNT * 4 / 5;
 /// The rows of the outputs of consecutive leaves.
 pub struct RecordTable {
     pub(super) header: TableHeader,
+    seal_timestamp_ms: u64,
     /// One bit for each row, set if `rows` holds it. The other rows are zero.
     pub(super) stored_rows: Vec<u64>,
     /// Each is padded to [`Self::row_size`].
@@ -147,7 +149,7 @@ fn peel_entries(row_indexes: &[[usize; 3]]) -> Vec<(usize, usize)> {
 
 impl RecordTable {
     /// Rule RECORD-2: of the outputs of `leaves` with one lookup key, the table keeps the first.
-    pub(super) fn new(leaves: &[TableLeaf], seal_digest: Digest) -> Self {
+    pub(super) fn new(leaves: &[TableLeaf], last_seal: &Header) -> Self {
         let mut keys = HashSet::with_capacity(leaves.iter().map(TableLeaf::entry_count).sum());
         let entries = (leaves.iter())
             .flat_map(|leaf| leaf.entries.iter().map(move |entry| (leaf, entry)))
@@ -171,7 +173,7 @@ impl RecordTable {
         }
         let mut table = Self {
             stored_rows,
-            ..Self::from_records(leaves, &records, seal_digest)
+            ..Self::from_records(leaves, &records, last_seal)
         };
         let row_size = table.row_size();
         for &(entry_index, free_row) in order.iter().rev() {
@@ -190,11 +192,14 @@ impl RecordTable {
     fn from_records(
         leaves: &[TableLeaf],
         records: &[(&TableLeaf, &Entry)],
-        seal_digest: Digest,
+        last_seal: &Header,
     ) -> Self {
         let (first_position, receipt_siblings) =
             (leaves[0].position, list_receipt_siblings(leaves));
-        let salt = Digest::from_value("shardnote 4 record salt", &(first_position, seal_digest));
+        let salt = Digest::from_value(
+            "shardnote 4 record salt",
+            &(first_position, last_seal.compute_digest()),
+        );
         let batch_level_count = leaves.iter().map(|leaf| leaf.batch_levels.len()).max();
         let receipt_size = receipt_siblings.iter().map(Vec::len).max();
         let header = TableHeader {
@@ -208,6 +213,7 @@ impl RecordTable {
         };
         let mut table = Self {
             header,
+            seal_timestamp_ms: last_seal.context.timestamp_ms,
             stored_rows: Vec::new(),
             rows: Vec::new(),
         };
@@ -248,6 +254,11 @@ impl RecordTable {
     /// Returns the position after the table's last leaf.
     pub fn end_position(&self) -> u64 {
         self.header.end_position
+    }
+
+    /// Returns the timestamp of the root block that has ended the table's tick.
+    pub fn seal_timestamp_ms(&self) -> u64 {
+        self.seal_timestamp_ms
     }
 
     /// Returns the size of the stored rows, which each selection reads.

@@ -4,7 +4,6 @@
 //! tables, and none waits for a timer.
 
 use shardnote_protocol::{
-    digest::Digest,
     encryption::CompactOutput,
     field::FieldElement,
     header::{Header, ShardStatus},
@@ -50,6 +49,12 @@ pub struct TableBuilder {
     interval: Option<(u64, usize)>,
     /// The leaves of the open tick. It is `None` until a seal is known to end a tick.
     leaves: Option<Vec<TableLeaf>>,
+}
+
+impl PreparedSeal {
+    pub fn tables(&self) -> &[RecordTable] {
+        &self.tables
+    }
 }
 
 impl TableBuilder {
@@ -98,13 +103,13 @@ impl TableBuilder {
         };
         leaves.extend(new_leaves);
         if earlier_count < QUIET_OUTPUT_COUNT {
-            prepared.tables = build_tables(&std::mem::take(leaves), header.compute_digest());
+            prepared.tables = build_tables(&std::mem::take(leaves), header);
         }
         Some(prepared)
     }
 }
 
-fn build_tables(mut leaves: &[TableLeaf], seal_digest: Digest) -> Vec<RecordTable> {
+fn build_tables(mut leaves: &[TableLeaf], last_seal: &Header) -> Vec<RecordTable> {
     let mut tables = Vec::new();
     while !leaves.is_empty() {
         let mut entry_count = 0;
@@ -113,7 +118,7 @@ fn build_tables(mut leaves: &[TableLeaf], seal_digest: Digest) -> Vec<RecordTabl
             entry_count <= MAX_RECORD_COUNT
         });
         let (table_leaves, rest) = leaves.split_at(fitting_leaves.count().max(1));
-        tables.push(RecordTable::new(table_leaves, seal_digest));
+        tables.push(RecordTable::new(table_leaves, last_seal));
         leaves = rest;
     }
     tables
