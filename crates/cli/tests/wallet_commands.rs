@@ -182,6 +182,12 @@ fn payee_spends_wage_and_restores_it() {
 
     let restored = TestWallet::set_up("restored", "1", Some(&worker.mnemonic));
     restored.send_payment(&employer.address, "10", "lunch");
+    let decline_payment = |id| {
+        let arguments = ["send", "--confirm", "--amount", "10", "--id", id, "--to"];
+        restored.run_command(&[&arguments[..], &[&employer.address]].concat())
+    };
+    assert_settled(&decline_payment("lunch").expect_success(), "lunch");
+    decline_payment("dinner").expect_refusal("not confirmed");
     assert_eq!(restored.address, worker.address);
     assert_eq!(restored.fetch_balances(), ["50.49", "0.00", "0.00"]);
     let payments = restored.fetch_payments();

@@ -16,6 +16,8 @@ macro_rules! define_error_codes {
 define_error_codes! {
     INVALID_REQUEST = "invalid_request"
         "HTTP 400 or 405: the method, a header, the query or the body is invalid.",
+    NOT_CONFIRMED = "not_confirmed"
+        "The prompt of `send --confirm` was declined. If an earlier command has used the id, `status` is that payment's.",
     NOT_FOUND = "not_found"
         "HTTP 404: the path does not exist.",
     PAYMENT_FAILED = "payment_failed"

@@ -23,7 +23,7 @@ use shardnote_wallet::{
 
 use super::{
     account::sync_or_read_stored_state,
-    confirmation::confirm_transfer,
+    confirmation::{Answer, confirm_transfer, report_declined_payment},
     error_codes,
     messages::WHOLE_BALANCE_NOTICE,
     progress::ProgressPrinter,
@@ -166,8 +166,14 @@ impl SendArguments {
                 is_id_implicit,
                 ..options
             };
-            let payment = confirm_transfer(wallet, transfer, &options).await?;
-            return (self.common.pay_request(wallet, payment, is_id_implicit)).await;
+            return match confirm_transfer(wallet, transfer, &options).await? {
+                Answer::Confirmed(payment) => {
+                    (self.common.pay_request(wallet, payment, is_id_implicit)).await
+                }
+                Answer::Declined(request) => {
+                    report_declined_payment(wallet, &request, &options).await
+                }
+            };
         }
         let (request, amount) = wallet.prepare_transfer(transfer, &options).await?;
         if self.is_dry_run || self.sends_all {

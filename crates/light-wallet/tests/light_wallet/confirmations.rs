@@ -1,13 +1,18 @@
 //! A payment is priced without a sync, proved during its confirmation, and submitted on Pay.
 
-use std::{future::pending, time::Duration};
+use std::{
+    future::pending,
+    sync::{Arc, Mutex},
+    time::Duration,
+};
 
 use shardnote_protocol::{chain::ChainId, keys::WalletKind, request::RequestKind};
 use shardnote_wallet_core::{
-    ConfirmedPayment, PaymentOptions, PaymentStatus, Transfer, TransferAmount, WalletError,
+    ConfirmedPayment, Outcome, PaymentEvent, PaymentOptions, PaymentState, PaymentStatus, Transfer,
+    TransferAmount, WalletError,
 };
 
-use crate::harness::*;
+use crate::{gateway::Fault, harness::*};
 
 /// Reviews a payment of `amount` to another shard, and answers `is_confirmed` after `delay`.
 async fn answer_review(
@@ -125,5 +130,94 @@ async fn early_proof_pays_nothing_that_another_device_has_paid() {
         let status = pay_confirmed(&phone, payment).await.unwrap();
         assert_eq!(status, PaymentStatus::Settled);
         assert_eq!(phone.get_balance().await.unwrap().private.0, 90 - FEE);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn declined_repetition_has_the_status_of_its_id_on_every_copy() {
+    for kind in [WalletKind::Scan, WalletKind::Light] {
+        let (world, options) = (World::start().await, PaymentOptions::default());
+        let phone = world.create_funded_wallet_of(kind, 100).await;
+        let [tablet, laptop, offline_copy] = [(); 3].map(|()| phone.copy_database());
+        let request = phone.build_payment("lunch", REMOTE_SHARD, 10);
+        let lookup = phone.look_up_declined_payment(&request, &options).await;
+        assert!(lookup.unwrap().is_none());
+
+        phone.pay_member("lunch", REMOTE_SHARD, 10).await;
+        for device in [&phone, &tablet] {
+            assert!(answer_review(device, 10, EPOCH, false).await.is_none());
+            let lookup = device.look_up_declined_payment(&request, &options).await;
+            assert_eq!(lookup.unwrap().unwrap().outcome, Outcome::Paid);
+        }
+        let other_request = phone.build_payment("lunch", REMOTE_SHARD, 11);
+        let lookup = laptop
+            .look_up_declined_payment(&other_request, &options)
+            .await;
+        assert_eq!(lookup.unwrap_err().code(), "payment_id_reused");
+
+        world.set_all_faults(Some(Fault::Unreachable));
+        let lookup = phone.look_up_declined_payment(&request, &options).await;
+        assert_eq!(lookup.unwrap().unwrap().outcome, Outcome::Paid);
+        let lookup = offline_copy
+            .look_up_declined_payment(&request, &options)
+            .await;
+        let expected_payment = Some((&request.id, PaymentState::Unknown));
+        assert_eq!(lookup.unwrap_err().unfinished_payment(), expected_payment);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn invoice_that_expires_during_the_confirmation_is_refused() {
+    for kind in [WalletKind::Scan, WalletKind::Light] {
+        let (world, options) = (World::start().await, PaymentOptions::default());
+        let phone = world.create_funded_wallet_of(kind, 100).await;
+        let shop = world.create_wallet_of_kind(kind).await;
+        let invoice = shop
+            .issue_entry(RequestKind::Invoice, Some(4 * EPOCH))
+            .await;
+        let transfer = Transfer {
+            id: "lunch".parse().unwrap(),
+            payee: invoice.unwrap().1,
+            amount: TransferAmount::Exact(10),
+            memo: Default::default(),
+        };
+        let review = phone.review_transfer(transfer, &options).await.unwrap();
+        let confirmation = async {
+            world.wait_for_epochs(8).await;
+            true
+        };
+        let payment = phone
+            .prove_until_confirmed(review, &options, confirmation)
+            .await;
+        let error = pay_confirmed(&phone, payment.unwrap()).await.unwrap_err();
+        assert_eq!(error.code(), "request_expired");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn conflict_reports_no_progress_of_the_other_payment() {
+    for kind in [WalletKind::Scan, WalletKind::Light] {
+        let world = World::start().await;
+        let phone = world.create_funded_wallet_of(kind, 100).await;
+        let tablet = phone.copy_database();
+        let payment = answer_review(&phone, 10, EPOCH, true).await.unwrap();
+        tablet.pay_member("lunch", REMOTE_SHARD, 11).await;
+        let events = Arc::new(Mutex::new(Vec::new()));
+        let recorded_events = Arc::clone(&events);
+        let options = PaymentOptions {
+            on_event: Some(Arc::new(move |event| {
+                recorded_events.lock().unwrap().push(event)
+            })),
+            ..PaymentOptions::default()
+        };
+        let outcome = phone
+            .pay_confirmed(payment, &options, pending(), |_| true)
+            .await;
+        assert_eq!(outcome.unwrap_err().code(), "payment_id_reused");
+        let events = events.lock().unwrap();
+        assert!(
+            matches!(events[..], [PaymentEvent::Submitted(_)]),
+            "{events:?}"
+        );
     }
 }

@@ -132,7 +132,7 @@ impl Operation {
     }
 
     /// Returns the first output that pays an invoice.
-    pub(crate) fn find_invoice(&self) -> Option<&PlannedOutput> {
+    pub fn find_invoice(&self) -> Option<&PlannedOutput> {
         match self {
             Self::Private(outputs) => outputs.iter().find(|output| output.is_invoice),
             _ => None,

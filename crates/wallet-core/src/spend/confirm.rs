@@ -6,15 +6,20 @@
 use std::{pin::pin, time::Duration};
 
 use futures::future::{Either, select};
-use shardnote_protocol::amount::Amount;
+use shardnote_protocol::{amount::Amount, genesis::BlockTime};
 
 use super::{
-    Payer, PaymentOptions, ProvenTransaction, Quote, Transfer, prepare_transfer,
+    Payer, PaymentOptions, ProvenTransaction, Quote, Transfer,
+    guard::check_interrupted_payments,
+    prepare_transfer,
     transfer::{quote_stored_notes, quote_transfer},
 };
 use crate::{
     error::{Result, WalletError},
-    plan::{PaymentRequest, Step},
+    lookup::{PaymentLookup, look_up_payment},
+    plan::{Operation, PaymentRequest, Step, check_parts},
+    status::PaymentState,
+    store::{SyncState, check_unexpired},
 };
 
 /// An older proof is discarded, because its check for lagging chains (rule WALLET-3) is outdated.
@@ -59,6 +64,12 @@ pub(crate) async fn review_transfer(
     options: &PaymentOptions,
 ) -> Result<PaymentReview> {
     let (request, amount) = prepare_transfer(payer, transfer, options).await?;
+    if options.is_id_implicit {
+        let request = request.clone();
+        let check =
+            (payer.context).write_store(move |store| check_interrupted_payments(store, &request));
+        check.await?;
+    }
     let anchored_at = payer.context.clock.monotonic_time();
     payer.refresh_attempts(&request, options).await?;
     let (id, operation) = (&request.id, Some(&request.operation));
@@ -108,7 +119,10 @@ pub(crate) async fn prove_until_confirmed(
                 Either::Right((Err(_), _)) => break,
             }
         }
-        let deadline = anchored_at + max_age;
+        let Ok(cursor) = payer.context.read_cursor().await else {
+            break;
+        };
+        let (anchor, deadline) = (cursor.block_time(), anchored_at + max_age);
         let mut proving = pin!(prove_single_transaction(payer, &request, options));
         let proof = match select(&mut confirmation, &mut proving).await {
             Either::Left((false, _)) => return None,
@@ -123,10 +137,63 @@ pub(crate) async fn prove_until_confirmed(
         let age = clock.measure_since(anchored_at);
         return Some(ConfirmedPayment {
             request: request.clone(),
-            proof: proof.filter(|_| age < max_age),
+            proof: proof.filter(|_| age < max_age && !may_have_expired(&request, anchor, age)),
         });
     }
     confirmation.await.then(|| request.into())
+}
+
+/// Rule TAG-3: tells whether `request` pays a payment request that has expired `age` after `anchor`.
+/// The payment is then planned under a new anchor, which decides.
+fn may_have_expired(request: &PaymentRequest, anchor: BlockTime, age: Duration) -> bool {
+    let add_age = |time_ms: u64| time_ms.saturating_add(age.as_millis() as u64);
+    let now = BlockTime {
+        timestamp_ms: add_age(anchor.timestamp_ms),
+        ledger_time_ms: anchor.ledger_time_ms.map(add_age),
+        ..anchor
+    };
+    matches!(&request.operation, Operation::Private(outputs)
+        if outputs.iter().any(|output| check_unexpired(output, now).is_err()))
+}
+
+/// Syncs, and returns what an earlier call or another copy has paid under the id of `request`, or `None`
+/// if that id is unused. It fails like the payment if the id or the invoice has another payment.
+pub(crate) async fn look_up_declined_payment(
+    payer: &Payer,
+    request: &PaymentRequest,
+    options: &PaymentOptions,
+) -> Result<Option<PaymentLookup>> {
+    let sync = payer.await_backend(payer.backend.sync_before_spend(), options);
+    let (sync, cause) = match sync.await {
+        Ok(sync) => (sync, payer.context.account.build_stale_error()),
+        Err(cause) if cause.is_gateway_failure() => {
+            let stored = payer.context.read_sync_state().await?;
+            (
+                SyncState {
+                    is_stale: true,
+                    ..stored
+                },
+                cause,
+            )
+        }
+        Err(error) => return Err(error),
+    };
+    let (id, request) = (request.id.clone(), request.clone());
+    (payer
+        .context
+        .read_store(|store| check_parts(store, request)))
+    .await?;
+    match look_up_payment(payer, &id, sync).await {
+        // Only a stale wallet's unpaid state has another outcome than its own.
+        Ok(lookup) if lookup.outcome == lookup.state.outcome() => Ok(Some(lookup)),
+        Err(WalletError::UnknownPayment) => Ok(None),
+        Ok(_) | Err(WalletError::Stale { .. }) => Err(WalletError::PaymentIncomplete {
+            id,
+            status: PaymentState::Unknown,
+            cause: Box::new(cause),
+        }),
+        Err(error) => Err(error),
+    }
 }
 
 /// Proves `request` under the stored anchor, unless it fails, must wait, or needs a sweep, which costs a fee.

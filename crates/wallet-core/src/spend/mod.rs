@@ -20,7 +20,7 @@ use shardnote_protocol::keys::SpendingKey;
 pub(crate) use self::{
     batch::{finish_pending_transactions, run_batch, wait_for_sweeps},
     clear::verify_transfers,
-    confirm::{prove_until_confirmed, review_transfer},
+    confirm::{look_up_declined_payment, prove_until_confirmed, review_transfer},
     pay::{ActiveIds, add_payment_state, pay, read_single_state},
     recover::recover_notes,
     transfer::{prepare_transfer, quote_transfer, select_payment_id},

@@ -13,7 +13,7 @@ use super::{
     clear::{find_unverified_transfer, verify_interrupted_transfers, verify_transfers},
     guard::{check_interrupted_payments, record_shown_result},
     transfer::prove_with_current_amount,
-    wait::{has_conflict, wait_for_payment_since},
+    wait::{has_conflict, wait_for_payment_since, wait_until_saved_since},
 };
 use crate::{
     error::{ErrorKind, Result, WalletError},
@@ -204,8 +204,13 @@ async fn make_payment<'a>(
                 submission => submission?,
             };
         }
-        let status = wait_for_payment_since(payer, &id, options, started_at).await?;
-        let status = verify_status(payer, &request, &id, status).await?;
+        // The saved transaction can be that of another payment, whose progress must not be reported.
+        let saved_status = wait_until_saved_since(payer, &id, options, started_at).await?;
+        let mut status = verify_status(payer, &request, &id, saved_status).await?;
+        if status == saved_status {
+            status = wait_for_payment_since(payer, &id, options, started_at).await?;
+            status = verify_status(payer, &request, &id, status).await?;
+        }
         // Rule LOCK-5. Another attempt of a clear transfer would have another id.
         if status != PaymentStatus::Failed
             || request.operation.is_clear_transfer()
