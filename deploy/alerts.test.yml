@@ -21,6 +21,46 @@ tests:
       - expr: &firing 'group by (alertname, severity) (ALERTS{alertstate="firing"})'
         eval_time: 15m
         exp_samples: []
+  - name: an audit that has found a violation, and one that is current
+    interval: 15s
+    input_series:
+      - *a
+      - *b
+      - *c
+      - *d
+      - *e
+      - { series: 'shardnote_audit_violations{instance="a"}', values: '0x59 1' }
+      - { series: 'shardnote_audit_lag_seconds{instance="a",chain="root"}', values: '0+15x60' }
+      - { series: 'shardnote_audit_lag_seconds{instance="b",chain="root"}', values: '1x60' }
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 15m
+        exp_samples:
+          - { labels: '{severity="page",alertname="AuditViolation"}', value: 1 }
+  - name: the only audit falls behind
+    interval: 15s
+    input_series:
+      - *a
+      - *b
+      - *c
+      - *d
+      - *e
+      - { series: 'shardnote_audit_violations', values: '0x60' }
+      - { series: 'shardnote_audit_lag_seconds{chain="root"}', values: '0+15x60' }
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 15m
+        exp_samples:
+          - { labels: '{severity="page",alertname="AuditBehind"}', value: 1 }
+  - name: the only audit is down
+    interval: 15s
+    input_series: [*a, *b, *c, *d, *e, { series: 'up{job="shardnote-audit"}', values: '1x3 0x57' }]
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 15m
+        exp_samples:
+          - { labels: '{severity="page",alertname="AuditBehind"}', value: 1 }
+          - { labels: '{severity="ticket",alertname="ProcessDown"}', value: 1 }
   - name: a total outage
     interval: 15s
     input_series:

@@ -21,6 +21,16 @@ groups:
         expr: min(shardnote_gateway_supply_conserved) == 0
         labels: { severity: page }
         annotations: { summary: "The private pool is negative, or the totals differ from the genesis supply" }
+      - alert: AuditViolation
+        expr: shardnote_audit_violations > 0
+        labels: { severity: page }
+        annotations: { summary: "{{ $labels.instance }} has found an invalid certified block" }
+      # One current audit of each chain is enough. An audit that is down has no lag, so `up` covers it.
+      - alert: AuditBehind
+        expr: min by (chain) (shardnote_audit_lag_seconds) > 60 or max(up{job="shardnote-audit"}) == 0
+        for: 5m
+        labels: { severity: page }
+        annotations: { summary: "No audit verifies the new blocks of {{ or $labels.chain \"any chain\" }}" }
       - alert: ChainStalled
         expr: min by (chain) (shardnote_gateway_block_age_seconds) > 10
         for: 15s

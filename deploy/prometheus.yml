@@ -12,6 +12,9 @@ scrape_configs:
   - job_name: shardnote-node
     static_configs:
       - targets: ["east-1.example:7101"]
+  - job_name: shardnote-audit
+    static_configs:
+      - targets: ["audit-1.example:7190"]
   - job_name: shardnote-gateway
     scheme: https
     # tls_config: { ca_file: ca.pem }  # for a private certificate authority

@@ -10,4 +10,4 @@ Seven tests against modelled sources take 0.1 s together. They show what the old
 forging nodes, no block is half an epoch late, and a slow link carries a block of 2 MiB less than 1.1 times.
 
 **Not done.** The four other mechanisms remain. The backfill and a node's recovery fetch ranges from several sources at once, which needs a
-second kind of command. The audit and the scan poll gateways, and could use the fetcher as it is.
+second kind of command. The audit and the scan poll gateways; [continuous-audit.md](continuous-audit.md) says why the audit still does.

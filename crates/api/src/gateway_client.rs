@@ -352,6 +352,14 @@ impl GatewayClient {
         Ok(health)
     }
 
+    /// Returns the progress and the problems of the server, which is an audit instead of a gateway.
+    pub async fn get_audit_health(&self) -> Result<shardnote_health::AuditHealth, ApiError> {
+        let method = "/shardnote.v1.Health/GetHealth";
+        let mut audit: shardnote_health::AuditHealth = self.get_value(method, Empty {}).await?;
+        crate::error::sanitize_health(&mut audit.health);
+        Ok(audit)
+    }
+
     /// Returns the gateway's claim of its newest block of each chain, root first.
     pub async fn list_chain_tips(&self) -> Result<Vec<ChainTip>, ApiError> {
         self.get_value("/shardnote.v1.Gateway/ListChainTips", Empty {})

@@ -1,79 +1,154 @@
 //! The audit of one chain.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{sync::atomic::Ordering, time::Instant};
 
 use rayon::prelude::*;
 use shardnote_ledger::{
-    ChainState, Citation, LedgerError, create_checkpoint, create_genesis_block, execute_block,
-    execute_pruned_block, list_checkpoint_entries,
+    ChainState, Citation, ExecutedBlock, LedgerError, create_checkpoint, create_genesis_block,
+    execute_block, execute_pruned_block, list_checkpoint_entries,
 };
 use shardnote_protocol::{
     block::{Block, Body},
     chain::ChainId,
     header::Header,
-    recovery::{RecoveryEntry, RecoveryRecord},
+    recovery::{RecordSummary, RecoveryEntry},
     transaction::Transaction,
 };
 
-use crate::{AuditError, ChainReport, Context, StaleChain, Violation, source::Downloader};
+use crate::{
+    AuditError, AuditOptions, Context, Violation,
+    source::{Downloader, POLL_INTERVAL},
+    workspace::{PendingCitation, VerifiedChain},
+};
 
 /// The number of proofs that one thread verifies together.
 const PROOF_BATCH_SIZE: usize = 128;
-/// How far the chains may be ahead of the auditor's clock.
-const MAX_CLOCK_ERROR: Duration = Duration::from_secs(600);
 
 pub(crate) struct ChainAudit<'a> {
     context: &'a Context<'a>,
     downloader: Downloader<'a>,
     pub chain: ChainId,
-    /// The state after the last valid block.
-    pub state: ChainState,
-    /// The greatest height of each other chain that an executed block cites.
-    pub cited_heights: BTreeMap<ChainId, u64>,
-    pub recovery_records: Vec<RecoveryRecord>,
-    transaction_count: u64,
-    /// Set by the first extension.
-    min_end_height: Option<u64>,
-    pruned_block_count: u64,
-    failure: Option<Failure>,
+    progress: ChainProgress,
+    /// Whether an extension has reached the audit's start time or failed to.
+    has_started: bool,
 }
 
-/// Why a chain is not extended further.
-enum Failure {
-    Invalid(Violation),
-    Stale { cause: String },
+/// What the audit of one chain has verified and found.
+#[derive(Clone)]
+pub(crate) struct ChainProgress {
+    pub verified: VerifiedChain,
+    pub new_transaction_count: u64,
+    /// Of the block after `verified`.
+    pub violation: Option<Violation>,
+    /// What the sources have answered instead of the next block.
+    pub download_failure: Option<String>,
+    /// The record with which the chain continues on another branch than `verified`.
+    pub abandoning_record: Option<RecordSummary>,
+}
+
+impl ChainProgress {
+    pub fn header(&self) -> &Header {
+        &self.verified.state.header
+    }
+
+    /// Returns the greatest height of each other chain that the verified blocks have recorded or minted.
+    pub fn list_cited_heights(&self) -> impl Iterator<Item = (ChainId, u64)> {
+        let state = &self.verified.state;
+        let children = (state.children().iter()).map(|child| (child.chain, child.height));
+        let shards = (state.shard_statuses().iter())
+            .map(|status| (ChainId::Shard(status.shard), status.height));
+        let root = (state.header.shard_status()).map(|status| (ChainId::Root, status.minted_epoch));
+        children.chain(shards).chain(root)
+    }
+
+    /// Returns how far the last verified block is dated ahead of the auditor's clock.
+    pub fn compute_lead_ms(&self, options: &AuditOptions<'_>) -> u64 {
+        let now_ms = (options.get_time_ms)().max(options.start_timestamp_ms);
+        self.header().context.timestamp_ms.saturating_sub(now_ms)
+    }
 }
 
 impl<'a> ChainAudit<'a> {
-    pub fn new(
+    /// Resumes `chain` from the workspace, or starts it at block 0.
+    pub fn open(
         context: &'a Context<'a>,
         chain: ChainId,
-        downloader: Downloader<'a>,
+        chain_index: usize,
     ) -> Result<Self, AuditError> {
-        let failure = load_checkpoint(context, chain)?.map(Failure::Invalid);
-        let executed = create_genesis_block(context.genesis, chain);
-        context.workspace.save_block(&executed, &[])?;
-        Ok(Self {
+        let (verified, violation) = match context.workspace.read_chain(chain)? {
+            Some(verified) => (verified, None),
+            None => start_chain(context, chain)?,
+        };
+        let audit = Self {
             context,
-            downloader,
+            downloader: Downloader::new(
+                context.committees,
+                chain,
+                context.sources,
+                chain_index,
+                context.options.get_time_ms,
+            ),
             chain,
-            state: executed.state,
-            cited_heights: BTreeMap::new(),
-            recovery_records: Vec::new(),
-            transaction_count: 0,
-            min_end_height: None,
-            pruned_block_count: 0,
-            failure,
-        })
+            progress: ChainProgress {
+                verified,
+                new_transaction_count: 0,
+                violation,
+                download_failure: None,
+                abandoning_record: None,
+            },
+            has_started: false,
+        };
+        audit.publish_progress();
+        Ok(audit)
     }
 
-    /// Verifies blocks up to the first one that is at `min_height` or above and not older than
-    /// the audit.
-    pub fn extend_to(&mut self, min_height: u64) -> Result<(), AuditError> {
-        if self.min_end_height.is_none() && self.failure.is_none() {
-            self.min_end_height = Some(self.find_min_end_height()?);
+    /// Tells whether [`Self::extend_chain`] has anything to do.
+    pub fn needs_extension(&self, cited_height: u64) -> bool {
+        self.can_extend() && (!self.has_started || self.progress.header().height < cited_height)
+    }
+
+    /// The first call verifies blocks up to the audit's start time, or follows the chain. Each later one
+    /// verifies one segment towards `cited_height`, which a faulty chain may have invented.
+    pub fn extend_chain(&mut self, cited_height: u64) -> Result<(), AuditError> {
+        if std::mem::replace(&mut self.has_started, true) {
+            self.verify_segment(cited_height)
+        } else if self.context.is_following {
+            self.follow_chain()
+        } else {
+            let min_end_height = self.find_min_end_height()?;
+            self.verify_up_to(min_end_height)
         }
-        self.verify_up_to(min_height.max(self.min_end_height.unwrap_or(0)))
+    }
+
+    fn can_extend(&self) -> bool {
+        let progress = &self.progress;
+        progress.violation.is_none()
+            && progress.abandoning_record.is_none()
+            && (self.context.is_following || progress.download_failure.is_none())
+            && !self.context.is_stopping.load(Ordering::Relaxed)
+    }
+
+    fn publish_progress(&self) {
+        let progress = self.progress.clone();
+        self.context.lock_progress().insert(self.chain, progress);
+    }
+
+    fn follow_chain(&mut self) -> Result<(), AuditError> {
+        while self.can_extend() {
+            let start_time = Instant::now();
+            let result = (self.downloader).poll_blocks(self.progress.header().height + 1);
+            let blocks = self.record_download(result);
+            if let Some(blocks) = &blocks {
+                self.verify_blocks(blocks)?;
+            }
+            let age_ms = ((self.context.options.get_time_ms)())
+                .saturating_sub(self.progress.header().context.timestamp_ms);
+            // At the tip, a pause collects proofs for full batches, and spares the gateways.
+            if blocks.is_none() || age_ms < self.context.genesis.timing.epoch_ms {
+                std::thread::sleep(POLL_INTERVAL.saturating_sub(start_time.elapsed()));
+            }
+        }
+        Ok(())
     }
 
     /// Returns the height below which no timestamp can end the audit. An old block may be dated in
@@ -81,29 +156,30 @@ impl<'a> ChainAudit<'a> {
     fn find_min_end_height(&mut self) -> Result<u64, AuditError> {
         let options = self.context.options;
         let result = self.downloader.find_tip_height(options.stall_timeout);
-        let Some(tip_height) = self.record_staleness(result) else {
+        let Some(tip_height) = self.record_download(result) else {
             return Ok(0);
         };
         if options.covers_tips {
             self.verify_up_to(tip_height)?;
             // Only a later block shows that a chain whose tip is dated ahead has not stopped.
-            let is_ahead = self.compute_lead_ms() > self.context.genesis.timing.epoch_ms;
+            let is_ahead =
+                self.progress.compute_lead_ms(options) > self.context.genesis.timing.epoch_ms;
             return Ok(tip_height + u64::from(is_ahead));
         }
         self.verify_up_to(0)?;
-        if self.failure.is_some() {
+        if !self.can_extend() {
             return Ok(0);
         }
         let result = self.find_uncorrected_height(tip_height);
-        Ok(self.record_staleness(result).unwrap_or(0))
+        Ok(self.record_download(result).unwrap_or(0))
     }
 
     /// Returns the first height from the current one whose block is not older than the audit, and is
     /// followed by no earlier timestamp up to `tip_height`. Without one, it returns `tip_height`.
     fn find_uncorrected_height(&mut self, tip_height: u64) -> Result<u64, String> {
         let options = self.context.options;
-        let mut height = self.state.header.height;
-        let mut candidate = Some((height, self.state.header.context.timestamp_ms));
+        let mut height = self.progress.header().height;
+        let mut candidate = Some((height, self.progress.header().context.timestamp_ms));
         while height < tip_height {
             for block in (self.downloader).download_blocks(height + 1, options.stall_timeout)? {
                 let timestamp_ms = block.header.context.timestamp_ms;
@@ -117,89 +193,56 @@ impl<'a> ChainAudit<'a> {
         Ok(candidate.map_or(tip_height, |(height, _)| height))
     }
 
+    /// Verifies blocks up to the first one that is at `min_height` or above and not older than the audit.
     fn verify_up_to(&mut self, min_height: u64) -> Result<(), AuditError> {
-        let options = self.context.options;
-        let is_last = |header: &Header| {
-            header.height >= min_height && header.context.timestamp_ms >= options.start_timestamp_ms
-        };
-        while self.failure.is_none() && !is_last(&self.state.header) {
-            let start_height = self.state.header.height + 1;
-            let result = (self.downloader).download_blocks(start_height, options.stall_timeout);
-            if let Some(mut blocks) = self.record_staleness(result) {
-                if let Some(index) = blocks.iter().position(|block| is_last(&block.header)) {
-                    blocks.truncate(index + 1);
-                }
-                self.verify_blocks(&blocks)?;
-            }
+        while self.can_extend() && !self.is_last(self.progress.header(), min_height) {
+            self.verify_segment(min_height)?;
         }
         Ok(())
     }
 
-    fn record_staleness<T>(&mut self, download: Result<T, String>) -> Option<T> {
-        let record_failure = |answers| {
-            let cause = format!("the chain has stalled or every gateway is stale: {answers}");
-            self.failure = Some(Failure::Stale { cause });
+    fn is_last(&self, header: &Header, min_height: u64) -> bool {
+        header.height >= min_height
+            && header.context.timestamp_ms >= self.context.options.start_timestamp_ms
+    }
+
+    fn verify_segment(&mut self, min_height: u64) -> Result<(), AuditError> {
+        let start_height = self.progress.header().height + 1;
+        let timeout = self.context.options.stall_timeout;
+        let result = self.downloader.download_blocks(start_height, timeout);
+        let Some(blocks) = self.record_download(result) else {
+            return Ok(());
         };
-        download.map_err(record_failure).ok()
+        let last_index = (blocks.iter()).position(|block| self.is_last(&block.header, min_height));
+        self.verify_blocks(&blocks[..last_index.map_or(blocks.len(), |index| index + 1)])
     }
 
-    /// Returns how far the last verified block is dated ahead of the auditor's clock.
-    fn compute_lead_ms(&self) -> u64 {
-        let options = self.context.options;
-        let now_ms = (options.get_time_ms)().max(options.start_timestamp_ms);
-        (self.state.header.context.timestamp_ms).saturating_sub(now_ms)
-    }
-
-    pub fn get_violation(&self) -> Option<&Violation> {
-        match &self.failure {
-            Some(Failure::Invalid(violation)) => Some(violation),
-            _ => None,
+    fn record_download<T>(&mut self, download: Result<T, String>) -> Option<T> {
+        self.progress.download_failure = download.as_ref().err().cloned();
+        if download.is_err() {
+            self.publish_progress();
         }
-    }
-
-    pub fn get_staleness(&self) -> Option<StaleChain> {
-        let lead_ms = self.compute_lead_ms();
-        let cause = match &self.failure {
-            Some(Failure::Stale { cause }) => cause.clone(),
-            // The block may be of any age, so a gateway could be hiding later ones.
-            None if u128::from(lead_ms) > MAX_CLOCK_ERROR.as_millis() => format!(
-                "that block is dated lead_ms={lead_ms} ahead of the auditor's clock, so it does not show that the chain is current"
-            ),
-            _ => return None,
-        };
-        let header = &self.state.header;
-        let start_timestamp_ms = self.context.options.start_timestamp_ms;
-        Some(StaleChain {
-            chain: self.chain,
-            height: header.height,
-            age_ms: start_timestamp_ms.saturating_sub(header.context.timestamp_ms),
-            cause,
-        })
-    }
-
-    pub fn build_report(&self) -> ChainReport {
-        ChainReport {
-            chain: self.chain,
-            height: self.state.header.height,
-            timestamp_ms: self.state.header.context.timestamp_ms,
-            transaction_count: self.transaction_count,
-            pruned_block_count: self.pruned_block_count,
-        }
+        download.ok()
     }
 
     fn verify_blocks(&mut self, blocks: &[Block]) -> Result<(), AuditError> {
-        let previous = self.build_report();
-        let invalid_transaction = self.find_invalid_transaction(blocks);
-        let valid_count = invalid_transaction
-            .as_ref()
-            .map_or(blocks.len(), |(index, _)| *index);
-        let violation = self.execute_blocks(&blocks[..valid_count])?;
-        self.failure = violation
-            .or(invalid_transaction.map(|(_, violation)| violation))
-            .map(Failure::Invalid);
+        let head = self.progress.header();
+        let (previous_height, previous_count) = (head.height, self.progress.new_transaction_count);
+        let abandoning_record = (blocks.first())
+            .filter(|block| block.header.parent != head.compute_digest())
+            .and_then(|block| block.header.last_record())
+            .filter(|record| self.context.is_newly_abandoned(head, record));
+        if abandoning_record.is_some() {
+            self.progress.abandoning_record = abandoning_record.cloned();
+        } else {
+            let (valid_count, invalid_transaction) = self.find_invalid_transaction(blocks).unzip();
+            let valid_blocks = &blocks[..valid_count.unwrap_or(blocks.len())];
+            self.progress.violation = self.execute_blocks(valid_blocks)?.or(invalid_transaction);
+        }
+        self.publish_progress();
         (self.context.options.report_progress)(
-            self.state.header.height - previous.height,
-            self.transaction_count - previous.transaction_count,
+            self.progress.header().height - previous_height,
+            self.progress.new_transaction_count - previous_count,
         );
         Ok(())
     }
@@ -241,11 +284,12 @@ impl<'a> ChainAudit<'a> {
         } = self.context;
         let entries = workspace.get_entries(self.chain);
         for block in blocks {
+            let parent = &self.progress.verified.state;
             let result = match &block.body {
                 Body::Pruned(body) => {
-                    execute_pruned_block(genesis, &self.state, &entries, &block.header, body)
+                    execute_pruned_block(genesis, parent, &entries, &block.header, body)
                 }
-                body => execute_block(genesis, &self.state, &entries, block).map(|executed| {
+                body => execute_block(genesis, parent, &entries, block).map(|executed| {
                     let headers = body
                         .list_cited_proofs()
                         .into_iter()
@@ -271,17 +315,46 @@ impl<'a> ChainAudit<'a> {
                     citing_chain: self.chain,
                 }));
             }
-            workspace.save_block(&executed, &citations)?;
-            // Rules REPORT-1 and MINT-1: the cited heights of each chain increase.
-            (self.cited_heights).extend(citations.iter().map(|cited| (cited.chain, cited.height)));
-            self.transaction_count += block.body.transactions().len() as u64;
-            self.pruned_block_count += u64::from(block.body.is_pruned());
+            let citations = self.list_pending_citations(block, &citations);
+            let transaction_count = block.body.transactions().len() as u64;
+            self.progress.new_transaction_count += transaction_count;
+            let verified = &mut self.progress.verified;
+            verified.state = executed.state;
+            verified.transaction_count += transaction_count;
+            verified.pruned_block_count += u64::from(block.body.is_pruned());
             if let Some(RecoveryEntry::Own(record)) = block.header.recovery_entry() {
-                self.recovery_records.push(record.clone());
+                verified.recovery_records.push(record.clone());
             }
-            self.state = executed.state;
+            workspace.save_block(verified, &executed.writes, &citations)?;
         }
         Ok(None)
+    }
+
+    /// Returns the `citations` of `block` and the batches that it decides, as far as they are audited.
+    ///
+    /// A zone can withhold a block with an invented batch, whose header the root has accepted. Only the
+    /// comparison of the root's decision with the shard's block finds that.
+    fn list_pending_citations(
+        &self,
+        block: &Block,
+        citations: &[Citation],
+    ) -> Vec<PendingCitation> {
+        let claims = citations.iter().map(|&citation| (self.chain, citation));
+        let zone_headers = (block.body.list_cited_proofs().into_iter()).map(|proof| &proof.header);
+        let zone_claims = zone_headers.flat_map(|header| {
+            let batches = (header.zone_summary().into_iter()).flat_map(|summary| &summary.batches);
+            batches.map(|batch| (header.chain, Citation::from_batch(batch)))
+        });
+        (claims.chain(zone_claims))
+            .filter(|(_, citation)| self.context.is_selected(citation.chain))
+            .map(|(claiming_chain, citation)| PendingCitation {
+                chain: citation.chain,
+                height: citation.height,
+                digest: citation.digest,
+                claiming_chain,
+                citing_height: block.header.height,
+            })
+            .collect()
     }
 }
 
@@ -297,6 +370,25 @@ fn find_unreported_batch<'a>(
             cited.chain == ChainId::Shard(status.shard) && cited.height > status.height
         })
     })
+}
+
+/// Returns block 0 of `chain`, and saves it unless its opening entries are invalid.
+fn start_chain(
+    context: &Context<'_>,
+    chain: ChainId,
+) -> Result<(VerifiedChain, Option<Violation>), AuditError> {
+    let violation = load_checkpoint(context, chain)?;
+    let ExecutedBlock { state, writes, .. } = create_genesis_block(context.genesis, chain);
+    let verified = VerifiedChain {
+        state,
+        transaction_count: 0,
+        pruned_block_count: 0,
+        recovery_records: Vec::new(),
+    };
+    if violation.is_none() {
+        context.workspace.save_block(&verified, &writes, &[])?;
+    }
+    Ok((verified, violation))
 }
 
 /// Rule GEN-3: loads the opening entries of a benchmark shard and checks their pinned hash.

@@ -3,27 +3,38 @@
 //! Every chain is downloaded, and executed on a thread of its own, until it has a block from the
 //! audit's start time. Blocks cite blocks of other chains, in reports and mints, so chains are then
 //! extended until every cited block has been executed too. Citations point backwards in time, so
-//! this ends, at a causally consistent cut. `docs/audit.md` lists the checks.
+//! this ends, at a causally consistent cut. [`follow_network`] goes on with each new block instead.
+//! Both resume from the state in their store. `docs/audit.md` lists the checks.
 
 mod chain;
+mod citations;
+mod coordinator;
 mod report;
 mod source;
 mod workspace;
 
-use std::{collections::BTreeMap, thread, time::Duration};
+use std::{
+    collections::BTreeMap,
+    sync::{Mutex, MutexGuard, PoisonError, atomic::AtomicBool},
+    time::Duration,
+};
 
-use shardnote_ledger::LedgerError;
 use shardnote_proof::{KeyError, Verifier};
 use shardnote_protocol::{
-    amount::Amount,
-    chain::{ChainId, ShardId},
+    chain::{ChainId, NetworkId, ShardId},
     committee_tracker::CommitteeTracker,
     genesis::Genesis,
-    header::ShardStatus,
+    header::Header,
+    recovery::RecordSummary,
 };
 use shardnote_store::{Store, StoreError};
 
-use crate::{chain::ChainAudit, source::Downloader, workspace::Workspace};
+use crate::{
+    chain::ChainProgress,
+    coordinator::{Outcome, run_chains},
+    workspace::Workspace,
+};
+pub use coordinator::ReportObserver;
 pub use report::{AuditReport, ChainReport, StaleChain, Violation};
 pub use source::{BlockSource, GatewaySource};
 
@@ -58,6 +69,12 @@ pub enum AuditError {
         until_ms: u64,
         genesis_timestamp_ms: u64,
     },
+    #[error("the audit's state belongs to network_id={stored_id}; use another state directory")]
+    OtherNetwork { stored_id: NetworkId },
+    #[error(
+        "the audit's state covers shards={stored_shards:?}, where [] means all; select the same shards, or use another state directory"
+    )]
+    OtherShards { stored_shards: Vec<u8> },
     #[error("a verifying key of the genesis is invalid: {0}")]
     VerifyingKey(#[from] KeyError),
     #[error("the audit's store failed: {0}")]
@@ -69,123 +86,117 @@ pub enum AuditError {
 /// What the audits of all chains share.
 struct Context<'a> {
     genesis: &'a Genesis,
+    committees: &'a CommitteeTracker,
+    sources: &'a [&'a dyn BlockSource],
     options: &'a AuditOptions<'a>,
+    is_following: bool,
     verifier: Verifier,
     workspace: Workspace<'a>,
+    /// Each chain publishes its progress here after the workspace has it.
+    progress: Mutex<BTreeMap<ChainId, ChainProgress>>,
+    is_stopping: AtomicBool,
 }
 
-/// Audits the network of `committees`. `store` must be empty and receives the state of all chains.
+/// Audits the network of `committees`. `store` is empty or that of an earlier audit, and receives the
+/// state of all chains.
 pub fn audit_network(
     committees: &CommitteeTracker,
     sources: &[&dyn BlockSource],
     store: &dyn Store,
     options: &AuditOptions<'_>,
 ) -> Result<AuditReport, AuditError> {
+    run_audit(committees, sources, store, options, None)
+}
+
+/// Like [`audit_network`], but verifies each new block until `observer` ends the audit. A chain is stale
+/// while its last verified block is older than `options.stall_timeout`.
+pub fn follow_network(
+    committees: &CommitteeTracker,
+    sources: &[&dyn BlockSource],
+    store: &dyn Store,
+    options: &AuditOptions<'_>,
+    observer: ReportObserver<'_>,
+) -> Result<AuditReport, AuditError> {
+    run_audit(committees, sources, store, options, Some(observer))
+}
+
+fn run_audit(
+    committees: &CommitteeTracker,
+    sources: &[&dyn BlockSource],
+    store: &dyn Store,
+    options: &AuditOptions<'_>,
+    mut observer: Option<ReportObserver<'_>>,
+) -> Result<AuditReport, AuditError> {
     if sources.is_empty() {
         return Err(AuditError::NoSource);
     }
     let genesis = committees.genesis();
-    let chains = select_chains(genesis, options.shards)?;
     if options.start_timestamp_ms <= genesis.timestamp_ms {
         return Err(AuditError::EmptyPeriod {
             until_ms: options.start_timestamp_ms,
             genesis_timestamp_ms: genesis.timestamp_ms,
         });
     }
-    let context = Context {
-        genesis,
-        options,
-        verifier: Verifier::new(genesis)?,
-        workspace: Workspace(store),
-    };
-    let mut audits = Vec::new();
-    for (index, &chain) in chains.iter().enumerate() {
-        let downloader = Downloader::new(committees, chain, sources, index, options.get_time_ms);
-        audits.push(ChainAudit::new(&context, chain, downloader)?);
-    }
-    extend_to_consistent_cut(&mut audits)?;
-
-    let mut violations: Vec<_> = (audits.iter())
-        .filter_map(|audit| audit.get_violation().cloned())
-        .collect();
-    violations.extend(context.workspace.list_conflicting_citations()?);
-    let stale_chains: Vec<_> = audits
-        .iter()
-        .filter_map(ChainAudit::get_staleness)
-        .collect();
-    let statuses = collect_shard_statuses(&audits);
-    let clear_total: i128 = statuses
-        .iter()
-        .map(|shard| i128::from(shard.clear_total))
-        .sum();
-    let pool: i128 = statuses
-        .iter()
-        .map(|shard| i128::from(shard.net_shielded))
-        .sum();
-    let covers_all_shards = chains.len() == genesis.list_chains().count();
-    // Off a consistent cut, money may have left the pool on one shard before it entered on another.
-    if pool < 0 && covers_all_shards && violations.is_empty() && stale_chains.is_empty() {
-        violations.push(Violation::Supply(LedgerError::NegativePool { pool }));
-    }
-    let chains: Vec<_> = audits.iter().map(ChainAudit::build_report).collect();
-    Ok(AuditReport {
-        // Rule SUPPLY-2 holds for each executed block, so the sum fits.
-        supply: Amount((clear_total + pool) as u64),
-        clear_total: Amount(u64::try_from(clear_total).unwrap_or(u64::MAX)),
-        transaction_count: chains.iter().map(|chain| chain.transaction_count).sum(),
-        covers_all_shards,
-        chains,
-        violations,
-        stale_chains,
-        recovery_records: (audits.into_iter().flat_map(|audit| audit.recovery_records)).collect(),
-    })
-}
-
-fn select_chains(genesis: &Genesis, shards: &[ShardId]) -> Result<Vec<ChainId>, AuditError> {
-    let mut selected = vec![ChainId::Root];
-    for &shard in shards {
-        let shard_count = genesis.shards.len();
-        let zone = (genesis.get_parent(ChainId::Shard(shard)))
-            .ok_or(AuditError::UnknownShard { shard, shard_count })?;
-        selected.extend([zone, ChainId::Shard(shard)]);
-    }
-    let is_selected = |chain: &ChainId| shards.is_empty() || selected.contains(chain);
-    Ok(genesis.list_chains().filter(is_selected).collect())
-}
-
-/// Extends all chains in parallel until no executed block cites a later one.
-fn extend_to_consistent_cut(audits: &mut [ChainAudit<'_>]) -> Result<(), AuditError> {
-    let mut cited_heights = BTreeMap::new();
     loop {
-        thread::scope(|scope| {
-            let threads: Vec<_> = (audits.iter_mut())
-                .map(|audit| {
-                    let cited_height = cited_heights.get(&audit.chain).copied().unwrap_or(0);
-                    scope.spawn(move || audit.extend_to(cited_height))
-                })
-                .collect();
-            (threads.into_iter())
-                .try_for_each(|thread| thread.join().expect("the audit of a chain does not panic"))
-        })?;
-        let previous_heights = cited_heights.clone();
-        for (&chain, &height) in audits.iter().flat_map(|audit| &audit.cited_heights) {
-            let cited_height = cited_heights.entry(chain).or_default();
-            *cited_height = height.max(*cited_height);
+        let context = Context {
+            genesis,
+            committees,
+            sources,
+            options,
+            is_following: observer.is_some(),
+            verifier: Verifier::new(genesis)?,
+            workspace: Workspace(store),
+            progress: Mutex::default(),
+            is_stopping: AtomicBool::new(false),
+        };
+        // A refused selection must not bind the store.
+        context.select_chains()?;
+        let workspace = &context.workspace;
+        workspace.bind_scope(*genesis.id(), options.shards)?;
+        committees.restore_changes(&workspace.read_key_changes()?);
+        if workspace.read_chain(ChainId::Root)?.is_none() {
+            workspace.delete_chains()?;
         }
-        if cited_heights == previous_heights {
-            return Ok(());
+        match run_chains(&context, &mut observer)? {
+            Outcome::Finished(report) => return Ok(report),
+            Outcome::Abandoned(record) => {
+                tracing::warn!(chain = %record.chain, "a recovery record has abandoned verified blocks, so the audit restarts from the genesis");
+                committees.adopt_record(&record);
+                workspace.delete_chains()?;
+            }
         }
     }
 }
 
-/// Returns each shard's status from its own chain, or from the root's if it was not audited.
-fn collect_shard_statuses(audits: &[ChainAudit<'_>]) -> Vec<ShardStatus> {
-    let mut statuses = audits[0].state.shard_statuses().to_vec();
-    for status in audits
-        .iter()
-        .filter_map(|audit| audit.state.header.shard_status())
-    {
-        statuses[usize::from(status.shard.0)] = status;
+impl Context<'_> {
+    /// Returns the chains to audit, root first. The coordinator repeats the call, so the list may grow.
+    fn select_chains(&self) -> Result<Vec<ChainId>, AuditError> {
+        let genesis = self.genesis;
+        let is_unknown = |shard: &&ShardId| genesis.get_shard(**shard).is_none();
+        if let Some(&shard) = self.options.shards.iter().find(is_unknown) {
+            let shard_count = genesis.shards.len();
+            return Err(AuditError::UnknownShard { shard, shard_count });
+        }
+        let chains = genesis.list_chains();
+        Ok(chains.filter(|&chain| self.is_selected(chain)).collect())
     }
-    statuses
+
+    fn is_selected(&self, chain: ChainId) -> bool {
+        let mut shards = self.options.shards.iter().copied().map(ChainId::Shard);
+        self.options.shards.is_empty()
+            || chain == ChainId::Root
+            || shards.any(|shard| chain == shard || Some(chain) == self.genesis.get_parent(shard))
+    }
+
+    /// Tells whether `record` abandons `header` and has not restarted the audit yet. After that restart,
+    /// a conflict is a violation.
+    fn is_newly_abandoned(&self, header: &Header, record: &RecordSummary) -> bool {
+        record.chain == header.chain
+            && record.abandons_view(header.context.view)
+            && self.committees.is_new_record(record)
+    }
+
+    fn lock_progress(&self) -> MutexGuard<'_, BTreeMap<ChainId, ChainProgress>> {
+        self.progress.lock().unwrap_or_else(PoisonError::into_inner)
+    }
 }

@@ -9,7 +9,10 @@ use shardnote_protocol::{
 use tokio::runtime::Handle;
 
 /// How long one request waits for a new block, and the least time for a round of failed requests.
-const POLL_INTERVAL: Duration = Duration::from_millis(500);
+pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(500);
+/// How long [`Downloader::poll_blocks`] prefers other sources to one that has failed.
+const FAILURE_PENALTY: Duration = Duration::from_secs(30);
+const NO_LATER_BLOCK: &str = "no later block";
 
 /// An untrusted copy of the chains.
 pub trait BlockSource: Sync {
@@ -79,6 +82,8 @@ pub(crate) struct Downloader<'a> {
     chain: ChainId,
     sources: &'a [&'a dyn BlockSource],
     source_index: usize,
+    /// By source index, the time and the cause of its last failure in [`Self::poll_blocks`].
+    failures: Vec<Option<(Instant, String)>>,
     get_time_ms: &'a (dyn Fn() -> u64 + Sync),
 }
 
@@ -96,6 +101,7 @@ impl<'a> Downloader<'a> {
             chain,
             sources,
             source_index: chain_index % sources.len(),
+            failures: vec![None; sources.len()],
             get_time_ms,
         }
     }
@@ -138,6 +144,32 @@ impl<'a> Downloader<'a> {
         })
     }
 
+    /// Asks one source for certified blocks from `start_height`. The sources take turns, so one that
+    /// lags or withholds blocks delays them by one request. An error has each source's last answer.
+    pub fn poll_blocks(&mut self, start_height: u64) -> Result<Vec<Block>, String> {
+        let source_count = self.sources.len();
+        let next_index = (self.source_index + 1) % source_count;
+        let is_penalized = |index: &usize| {
+            (self.failures[*index].as_ref()).is_some_and(|(time, cause)| {
+                cause != NO_LATER_BLOCK && time.elapsed() < FAILURE_PENALTY
+            })
+        };
+        let mut indexes = (next_index..source_count).chain(0..next_index);
+        let index = indexes
+            .find(|index| !is_penalized(index))
+            .unwrap_or(next_index);
+        let result = self.request_blocks(self.sources[index], start_height, POLL_INTERVAL);
+        self.source_index = index;
+        self.failures[index] = (result.as_ref().err()).map(|cause| (Instant::now(), cause.clone()));
+        result.map_err(|_| {
+            let answers =
+                (self.sources.iter().zip(&self.failures)).filter_map(|(source, failure)| {
+                    Some(format!("{}: {}", source.name(), failure.as_ref()?.1))
+                });
+            Vec::from_iter(answers).join("; ")
+        })
+    }
+
     /// Rules CERT-1 to CERT-4, SEAT-4 to SEAT-6, PRUNE-1 and PRUNE-2. A forged segment is
     /// the source's fault, not the chain's.
     fn request_blocks(
@@ -148,7 +180,7 @@ impl<'a> Downloader<'a> {
     ) -> Result<Vec<Block>, String> {
         let segment = (source.fetch_blocks(self.chain, start_height, wait))
             .map_err(|error| error.to_string())?
-            .ok_or("no later block")?;
+            .ok_or(NO_LATER_BLOCK)?;
         // Sources go on pruning during the audit.
         let now_ms = (self.get_time_ms)();
         match segment.verify_history(self.committees, self.chain, start_height, now_ms) {

@@ -27,7 +27,7 @@ pub(crate) struct LogOptions {
         long,
         global = true,
         env = "SHARDNOTE_LOG",
-        default_value = "warn,shardnote_api=info,shardnote_node=info,shardnote_gateway=info,shardnote_store=info,shardnote_history=info"
+        default_value = "warn,shardnote::audit=info,shardnote_api=info,shardnote_node=info,shardnote_gateway=info,shardnote_store=info,shardnote_history=info"
     )]
     log_filter: String,
     /// The format of log lines

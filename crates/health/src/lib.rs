@@ -3,6 +3,7 @@
 //! Every probe, status report, metric and log line about health renders a result of this crate. It
 //! performs no I/O and reads no clock. `docs/monitoring.md` lists the problems.
 
+mod audit;
 mod committee;
 mod gateway;
 mod network;
@@ -18,6 +19,7 @@ mod upstream;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;
 
+pub use audit::{AuditHealth, add_audit_problems, assess_audit};
 pub use committee::{ChainCondition, CommitteeHealth, MemberHealth, NodeState, assess_committee};
 pub use gateway::{FollowedChain, GatewayObservation, assess_gateway};
 pub use network::assess_network;

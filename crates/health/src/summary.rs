@@ -55,6 +55,10 @@ pub fn summarize_network(observation: &NetworkObservation, health: &Health) -> S
         let text = "the money supply is wrong, so new payments cannot be trusted";
         return Summary::new(SummaryLevel::Critical, text);
     }
+    if health.has_problem("audit_violation") {
+        let text = "the audit has found a violation, so new payments cannot be trusted";
+        return Summary::new(SummaryLevel::Critical, text);
+    }
     let ledger = match get_usable_ledger(observation, health) {
         Ok(ledger) => ledger,
         Err(cause) => {

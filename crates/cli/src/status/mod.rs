@@ -15,14 +15,14 @@ use shardnote_command::{
     get_unix_time_ms,
     output::Report,
     probe::{
-        STATUS_CONCURRENCY, fetch_chain_tips, fetch_gateway_health, fetch_network_status,
-        fetch_node_health, sample_node_history,
+        STATUS_CONCURRENCY, connect_to_gateway, fetch_chain_tips, fetch_gateway_health,
+        fetch_network_status, fetch_node_health, sample_node_history,
     },
 };
 use shardnote_health::{
-    CommitteeHealth, Health, LedgerObservation, MemberHealth, NetworkObservation, NodeHealth,
-    ObservationTime, Problem, ProgressWatch, Summary, Tip, assess_committee, assess_network,
-    summarize_network,
+    AuditHealth, CommitteeHealth, Health, LedgerObservation, MemberHealth, NetworkObservation,
+    NodeHealth, ObservationTime, Problem, ProgressWatch, Summary, Tip, add_audit_problems,
+    assess_committee, assess_network, summarize_network,
 };
 use shardnote_protocol::{
     chain::{ChainId, NetworkId},
@@ -55,6 +55,9 @@ pub struct StatusCommand {
         conflicts_with = "node_to_stop"
     )]
     node_to_wipe: Option<String>,
+    /// Also show how far the `audit --follow --listen` at this URL has verified the ledger; may be repeated
+    #[arg(long = "audit", value_name = "URL", env = "SHARDNOTE_AUDIT_URL")]
+    audit_urls: Vec<String>,
     #[command(flatten)]
     connection: Connection,
 }
@@ -72,6 +75,17 @@ struct Status {
     chains: Vec<ChainRow>,
     gateways: Vec<GatewayRow>,
     nodes: Vec<NodeRow>,
+    audits: Vec<AuditRow>,
+}
+
+#[derive(Serialize)]
+struct AuditRow {
+    url: String,
+    error: Option<String>,
+    /// The age of `audited_until_ms`.
+    lag_ms: Option<u64>,
+    #[serde(flatten)]
+    audit: Option<AuditHealth>,
 }
 
 #[derive(Serialize)]
@@ -208,7 +222,12 @@ impl StatusCommand {
             gateway_progress,
             has_asked_all_gateways,
         };
-        let health = assess_network(&observation);
+        let mut health = assess_network(&observation);
+        let audits =
+            join_all((self.audit_urls.iter()).map(|url| ask_audit(network, url, options))).await;
+        for row in &audits {
+            add_audit_problems(&mut health, &row.url, row.audit.as_ref());
+        }
         let status = Status {
             ok: health.is_serving(),
             summary: summarize_network(&observation, &health),
@@ -219,6 +238,7 @@ impl StatusCommand {
             chains,
             gateways,
             nodes,
+            audits,
         };
         Ok(
             Report::new(serde_json::to_value(&status)?, text::format_status(&status))
@@ -320,6 +340,23 @@ async fn ask_gateway(network: &Network, url: &String, options: &ClientOptions) -
         health: health.unwrap_or_default(),
         ledger,
         progress,
+    }
+}
+
+async fn ask_audit(network: &Network, url: &str, options: &ClientOptions) -> AuditRow {
+    let result = async {
+        connect_to_gateway(network, url, options)?
+            .get_audit_health()
+            .await
+    }
+    .await;
+    let compute_lag_ms =
+        |audit: &AuditHealth| get_unix_time_ms().saturating_sub(audit.audited_until_ms);
+    AuditRow {
+        url: url.to_owned(),
+        error: result.as_ref().err().map(ToString::to_string),
+        lag_ms: result.as_ref().ok().map(compute_lag_ms),
+        audit: result.ok(),
     }
 }
 

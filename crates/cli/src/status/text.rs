@@ -18,6 +18,19 @@ pub(super) fn format_status(status: &Status) -> String {
         };
         text += &format_problems(&gateway.health.problems);
     }
+    for row in &status.audits {
+        let progress = (row.audit.as_ref().zip(row.lag_ms)).map(|(audit, lag_ms)| {
+            let scope = if audit.covers_all_shards {
+                "all shards"
+            } else {
+                "some shards"
+            };
+            let (count, lag) = (audit.transaction_count, format_seconds(lag_ms));
+            format!("{count} transactions of {scope} are verified, up to {lag} ago")
+        });
+        let state = progress.or(row.error.clone()).unwrap_or_default();
+        text += &format!("\nAudit {}: {state}", row.url);
+    }
     let mut node_counts = BTreeMap::<_, usize>::new();
     for version in status.nodes.iter().filter_map(|node| node.version) {
         *node_counts.entry(version.to_string()).or_default() += 1;

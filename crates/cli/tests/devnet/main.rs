@@ -1,5 +1,6 @@
 //! End-to-end tests: real processes, sockets, disks and proofs.
 
+mod audit;
 mod committee;
 mod control_total;
 mod demo;

@@ -102,6 +102,7 @@ fn money_crosses_shards_is_spent_again_and_survives_a_restart() {
     assert_eq!(audit["transaction_count"], 7);
     let audit = devnet.run("audit --network net/network.toml --shard 1");
     assert_eq!(audit["transaction_count"], 1);
+    crate::audit::assert_follower_resumes(&devnet, 7);
 }
 
 /// Rule NULL-2.

@@ -2,8 +2,9 @@
 
 use std::{
     path::{Path, PathBuf},
-    process::Command,
+    process::{Child, Command, Stdio},
     sync::{Mutex, MutexGuard, PoisonError},
+    time::{Duration, Instant},
 };
 
 use nix::{sys::signal::kill, unistd::Pid};
@@ -71,6 +72,23 @@ pub fn is_alive(pid: Pid) -> bool {
     kill(pid, None).is_ok() && !status.contains("zombie")
 }
 
+/// A command that runs until this value is dropped, and then gets SIGKILL.
+pub struct BackgroundCommand(Child);
+
+impl BackgroundCommand {
+    pub fn start(test: &TestDevnet, arguments: &str) -> Self {
+        let mut command = build_command(test.root.path(), arguments);
+        Self(command.stdout(Stdio::null()).spawn().unwrap())
+    }
+}
+
+impl Drop for BackgroundCommand {
+    fn drop(&mut self) {
+        let _ = self.0.kill();
+        let _ = self.0.wait();
+    }
+}
+
 impl TestDevnet {
     /// Starts the devnet in `net` within a temporary directory, where all commands run.
     pub fn start() -> Self {
@@ -110,6 +128,15 @@ impl TestDevnet {
 
     pub fn run(&self, arguments: &str) -> Value {
         run_command(self.root.path(), arguments, true)
+    }
+
+    /// Polls `is_met`. The timeout only ends a test that would otherwise hang.
+    pub fn wait_for_condition(&self, condition: &str, mut is_met: impl FnMut() -> bool) {
+        let deadline = Instant::now() + Duration::from_secs(120) + self.open().epoch() * 100;
+        while !is_met() {
+            assert!(Instant::now() < deadline, "timed out until {condition}");
+            std::thread::sleep(Duration::from_millis(200));
+        }
     }
 
     /// Creates the wallet `name` and returns its address.

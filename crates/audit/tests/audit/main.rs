@@ -1,5 +1,7 @@
 //! The audit of chains whose committees certify whatever the test builds.
 
+mod continuous;
+
 use std::{
     collections::HashSet,
     sync::{
@@ -164,6 +166,15 @@ fn audit_sources(
     start_timestamp_ms: u64,
     shards: &[ShardId],
 ) -> Result<AuditReport, AuditError> {
+    audit_into_store(sources, start_timestamp_ms, shards, &MemoryStore::default())
+}
+
+fn audit_into_store(
+    sources: &[&LedgerSource],
+    start_timestamp_ms: u64,
+    shards: &[ShardId],
+    store: &MemoryStore,
+) -> Result<AuditReport, AuditError> {
     let options = AuditOptions {
         shards,
         start_timestamp_ms,
@@ -179,7 +190,7 @@ fn audit_sources(
         .iter()
         .map(|&source| source as &dyn BlockSource)
         .collect();
-    audit_network(&committees, &sources, &MemoryStore::default(), &options)
+    audit_network(&committees, &sources, store, &options)
 }
 
 fn audit_ledger(ledger: &TestLedger) -> AuditReport {
@@ -263,9 +274,8 @@ fn finds_a_signature_of_another_transaction() {
     assert_violation(&audit_ledger(&ledger), CHAIN, "TX-4");
 }
 
-#[test]
-fn finds_a_double_spend() {
-    let mut ledger = create_settled_ledger();
+/// Lets [`SHARD`] certify the nullifiers of the settled ledger's shield once more.
+fn spend_again(mut ledger: TestLedger) -> TestLedger {
     let spent = ledger.chains[&CHAIN].blocks[2].body.transactions()[0]
         .effects
         .nullifiers
@@ -279,6 +289,12 @@ fn finds_a_double_spend() {
     let shield = build_shield(&ledger, 2);
     save_transaction(&mut ledger, shield);
     ledger.advance_epoch(&[]);
+    ledger
+}
+
+#[test]
+fn finds_a_double_spend() {
+    let ledger = spend_again(create_settled_ledger());
     assert_violation(&audit_ledger(&ledger), CHAIN, "NULL-2");
 }
 
@@ -363,6 +379,49 @@ fn passes_no_zone_block_with_wrong_or_missing_outputs() {
         }
     });
     assert_violation(&report, ZONE, "REPORT-4");
+}
+
+/// The root has accepted the header of a zone block that no source can serve, because nobody has the
+/// outputs of its batch. That must not pass for a zone that has only stalled.
+#[test]
+fn finds_an_invented_batch_in_a_zone_block_that_is_withheld() {
+    for invented_height in [1, 1000] {
+        let ledger = invent_batch(create_settled_ledger(), invented_height);
+        let expected = Violation::Fork {
+            chain: CHAIN,
+            height: invented_height,
+            citing_chain: ZONE,
+        };
+        assert_eq!(audit_ledger(&ledger).violations, [expected]);
+    }
+}
+
+/// Lets the root seal and the shards mint a batch at `height` of [`SHARD`] that only [`ZONE`] has signed.
+fn invent_batch(mut ledger: TestLedger, height: u64) -> TestLedger {
+    ledger.advance_epoch(&[ChainId::Root]);
+    let real_block = &ledger.chains[&CHAIN].blocks[2];
+    let mut batch = real_block.header.batch_header().unwrap();
+    let header = &mut get_last_block(&mut ledger, ZONE).header;
+    let Summary::Zone(summary) = &mut header.summary else {
+        unreachable!()
+    };
+    (batch.height, batch.index) = (height, summary.batch_count);
+    summary.batches.push(batch);
+    summary.batch_count += 1;
+    summary.shards[0].batch_count += 1;
+    summary.shards[0].height = summary.shards[0].height.max(height);
+    let proof = ledger.certify_block(ledger.chains[&ZONE].blocks.last().unwrap());
+    ledger.chains.get_mut(&ZONE).unwrap().blocks.pop();
+    ledger.now_ms += ledger.network.genesis.timing.epoch_ms;
+    let seal =
+        (ledger.build_block(ChainId::Root, |builder| builder.add_zone_report(&proof))).unwrap();
+    let mint = ledger.certify_block(&seal.block);
+    ledger.finalize_block(seal);
+    for shard in [SHARD, ShardId(1)] {
+        let executed = ledger.build_block(ChainId::Shard(shard), |builder| builder.set_mint(&mint));
+        ledger.finalize_block(executed.unwrap());
+    }
+    ledger
 }
 
 /// Each chain is valid alone, but one of them is from another branch than the rest.

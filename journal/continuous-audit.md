@@ -1,0 +1,36 @@
+# The continuous audit
+
+## Problem
+
+Any one committee can create money, and only the audit finds that. It always started from the genesis, which takes at least 89 core-hours
+after a year, so nobody would run it often. It also kept 110 bytes for every block and compared citations only at the end.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| **Save each chain's state with each block, and follow** | Built. It runs on any machine, adds no latency, and is the only check of the root |
+| Zones execute their shards before they certify | It would also stop the forged value, but costs each zone node a core and each payment 5 to 20 ms. Not built |
+| Zones execute afterwards | It limits no loss, because one note can hold any amount |
+
+## Decisions
+
+- **Citations are queues on disk**, one for each pair of chains. In memory they would grow without bound while one chain catches up or is
+  stale. A pause of the faster chain would let one stalled chain stop the audit of all others.
+- **The audit keeps its own download loop.** `BlockFetcher` chooses among open streams of nodes by their byte counts, and asks gateways only as
+  a fallback, after 2 epochs without a block. The audit has only gateways, which have no block stream, and a blocking thread for each chain.
+  The adapter would have been longer than the 25 lines that poll the gateways in turn.
+- **At the tip, a chain is polled twice a second.** At 20,000 transfers/s a shard then yields about 150 proofs for one batch, instead of one block's.
+- **A recovery record that abandons a verified block restarts the audit from the genesis.** An undo log would be faster, but a restore from a
+  backup can abandon cited blocks of every chain, so no bound on its length is safe. Each record restarts the audit once, so a captured
+  committee cannot hide a violation behind restarts.
+
+## A violation that looked like a stall
+
+Since zone blocks are detached, a zone block with wrong outputs is the source's fault, and the zone counts as stale. That is right for outputs
+that a gateway has changed. But a second reading found what it hides. A captured zone certifies a header with a batch that no shard made, and
+the root seals it. No gateway can ever have that block, because its outputs do not exist. The audit compared the root only with the zone, so it
+reported a stalled zone and no violation. A zone could do the same before, by withholding the block.
+
+Each batch that the root decides is now compared with the shard's own block. If the batch claims a height that the shard has not reached, the
+shard's mint of that seal proves it false. `finds_an_invented_batch_in_a_zone_block_that_is_withheld` fails without that.
