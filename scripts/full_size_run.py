@@ -94,13 +94,9 @@ def generate_network(options: argparse.Namespace) -> None:
             "--node-threads",
             1,
         ]
-        arguments += [
-            "--ingest-partitions",
-            options.ingest_partitions,
-            "--base-port",
-            options.base_port,
-            *checkpoints,
-        ]
+        arguments += ["--base-port", options.base_port, *checkpoints]
+        if options.ingest_hosts:
+            arguments += ["--ingest-partitions", options.ingest_partitions]
         subprocess.run(build_command(options, *arguments), check=True, stdout=sys.stderr)
     (options.dir / "hosts.txt").write_text("".join(machine.format_line() for machine in machines))
     groups = itertools.groupby(sorted(map(get_group, machines)))
