@@ -12,3 +12,6 @@ time. It cannot answer these questions, and 8c402dd passed the first at 16 shard
 The cluster is the smallest that we expect to answer them. It has 130 node hosts of 4 cores, so that a host's 5 stores fit its disk, 32 generators of
 6 cores, and 4 machines of 6 cores for each of 5 operators. The generator's cost limits the member path to a few hundred payments/s, which answers
 question 2 without more machines.
+
+The trial of all steps on one machine, at 5280573, already failed: a wallet that chose the paused operator waited 3 s for it, so 11 of 200 member payments
+were late. The first run therefore measures settlement through the outage without member payments, and the member path without the outage.
