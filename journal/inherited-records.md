@@ -27,8 +27,6 @@ The last two need only two recoveries, and were not known.
 A zone requires only a record that it has inherited from the root, and not one that some shard has accepted. That one may never be
 applied, because another shard has minted a later seal, and that shard could then not recover.
 
-## What remains
+## What remained
 
-No ledger can make a zone inherit its shard's record, because a shard approves nothing of its zone, and a dead shard must not keep a
-zone stopped. `sign` reads the shards instead, and a silent one needs a decision. The exhaustive model has no loss of a citing chain, so
-the rule is tested, not modelled.
+No ledger made a zone inherit its shard's record. [root-resumes-first.md](root-resumes-first.md) closes that, and moves all checks to the root.

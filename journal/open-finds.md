@@ -15,8 +15,6 @@ Models that tested or fixed the product found these.
 | A payment that `recover` credits to a request is `recovered`, for no request, on other devices | By reading |
 | After an amendment, a copy without the newest file lists withdrawn refunded wages as unpaid until the payroll ends | By reading |
 | A node buffers at most 8 MiB for a client that is no gateway, so `recovery` cannot send it a larger notarized branch | By reading |
-| A zone that loses its acceptance of a shard's record can cite that shard's abandoned blocks, if its signers accept that the shard is `silent` | By reading |
-| A zone resumes on the signature of a stopped root's record. If all three tiers have lost blocks and the signers accept a `silent` shard, the zone can drop a batch or an acceptance that this shard relies on | By reading |
 | Read fences of 64 busy shards delay the feed by up to 0.7 s if ingest has no spare core | Once, with mock nodes |
 | No test replaces `copy_that_an_earlier_release_has_synced_pays_a_refunded_invoice`, or covers a recovery with full disks or an outdated network file | By reading |
 | An invoice with `--expires-in` that is issued while its shard's clock is behind becomes `unpaid` later by that error | On real processes |

@@ -45,7 +45,7 @@ With 1 Byzantine seat and 1 lost log, a block can be lost, but no two citing cha
 The root waits for its shards, a shard for its zone, and a zone for the root. Letting a stopped *shard* accept the root's record
 within its own would be unsafe: a later record of that shard could go back to a block that had minted an abandoned seal. So the cycle is
 cut at the zone. If the root's record is then replaced, the zone's new blocks may be refused, but the root still cites only one branch.
-This part is reasoned and tested, not modelled.
+This part is reasoned and tested, not modelled. [root-resumes-first.md](root-resumes-first.md) has replaced it.
 
 ## Unknown sources
 

@@ -10,7 +10,7 @@ use shardnote_protocol::certificate::{Certificate, HeaderProof, Segment};
 use shardnote_protocol::chain::{ChainId, NetworkId};
 use shardnote_protocol::digest::Digest;
 use shardnote_protocol::encoding::encode;
-use shardnote_protocol::recovery::{RecoveryRecord, SignedRecord};
+use shardnote_protocol::recovery::{Acceptance, RecoveryRecord, SignedRecord};
 use shardnote_protocol::signature::Signature;
 use tonic::service::Routes;
 use tonic::service::interceptor::InterceptedService;
@@ -39,17 +39,8 @@ pub struct Proposal {
     pub record: RecoveryRecord,
     /// It ends with the base, and is empty if that is certified.
     pub branch: NotarizedBranch,
-    /// One for each of [`RecoveryRecord::accepted_records`].
-    pub accepted_records: Vec<SignedRecord>,
-}
-
-/// Shows that the chains which cite a record's chain have accepted the record.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub enum Acceptance {
-    /// A header of the parent. For the root, one of each zone, which cites the acceptances of its shards.
-    Headers(Vec<HeaderProof>),
-    /// The signed record of a stopped root, which lists the zone's record.
-    RootRecord(Box<SignedRecord>),
+    /// The record of a stopped root, which `record` inherits.
+    pub root_record: Option<SignedRecord>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -15,9 +15,7 @@ use crate::{builder::Slot, state::ChainState};
 /// The [`RecoveryFields`] of a block while it is built.
 pub(crate) struct RecoveryBuilder<'a> {
     slot: Slot<'a>,
-    parent_view: u64,
-    /// The record that the record of a child must inherit.
-    applied_root_record: Option<RecordSummary>,
+    parent: Header,
     /// The cited height of each chain that this one cites. It covers the citations of blocks below
     /// version 4, which record no view.
     cited_heights: Vec<(ChainId, u64)>,
@@ -32,8 +30,7 @@ impl<'a> RecoveryBuilder<'a> {
         let reports = parent.children().iter();
         Self {
             slot,
-            parent_view: header.context.view,
-            applied_root_record: header.get_applied_root_record(),
+            parent: header.clone(),
             cited_heights: (reports.map(|child| (child.chain, child.height)).chain(mint)).collect(),
             fields: RecoveryFields {
                 entry: None,
@@ -50,7 +47,8 @@ impl<'a> RecoveryBuilder<'a> {
     pub fn record_proof(&mut self, proof: &HeaderProof) {
         let mut branch = self.fields.get_cited_branch(proof.header.chain);
         branch.view = branch.view.max(proof.certificate.view);
-        if let ChainId::Shard(_) = branch.chain {
+        let first_view = (branch.accepted_record.as_ref()).map_or(0, RecordSummary::first_view);
+        if matches!(branch.chain, ChainId::Shard(_)) && branch.view >= first_view {
             let record = proof.header.get_cited_branch(ChainId::Root).accepted_record;
             branch.accepted_root_record = record.map(|record| record.digest);
         }
@@ -61,14 +59,37 @@ impl<'a> RecoveryBuilder<'a> {
             branch.accepted_record = Some(record.clone());
         }
         self.store_branch(branch);
+        if self.slot.chain == ChainId::Root {
+            self.accept_shard_records(&proof.header);
+        }
+    }
+
+    /// On the root: accepts the records that the zone of `header` has accepted, if they inherit the root's
+    /// last one and omit no block that the root cites.
+    fn accept_shard_records(&mut self, header: &Header) {
+        let root_record = self.parent.last_record().map(|record| record.digest);
+        for reported in header.cited_branches() {
+            if let Some(record) = &reported.accepted_record
+                && self.slot.genesis.get_parent(reported.chain) == Some(header.chain)
+                && record.chain == reported.chain
+                && (root_record.is_none() || root_record == reported.accepted_root_record)
+            {
+                // The zone's header repeats a refused record until a later one replaces it.
+                self.inherit_record(record).ok();
+            }
+        }
     }
 
     /// Accepts a record whose approval the caller has verified.
     pub fn accept_record(&mut self, signed: SignedRecord) -> Result<(), RecordError> {
         let record = &signed.record;
         self.check_entry(record)?;
-        record.check_inheritance(self.applied_root_record.as_ref())?;
-        let branch = self.check_acceptance(record.summarize())?;
+        let required_records = (self.parent).list_required_records(self.slot.genesis, record.chain);
+        record.check_inheritance(&required_records)?;
+        let mut branch = self.check_acceptance(record.summarize())?;
+        if let ChainId::Shard(_) = record.chain {
+            branch.accepted_root_record = record.find_root_record().map(|record| record.digest);
+        }
         let is_omitted = |&(chain, height): &(ChainId, u64)| {
             chain == record.chain && height > record.base_height
         };
@@ -87,18 +108,13 @@ impl<'a> RecoveryBuilder<'a> {
         let Slot { chain, context, .. } = self.slot;
         let last_record = self.fields.last_record.iter();
         let abandoned_views = (last_record.flat_map(|last| last.abandoned_views.iter().cloned()))
-            .chain(std::iter::once(self.parent_view + 1..context.view));
+            .chain(std::iter::once(self.parent.context.view + 1..context.view));
         let base = (chain, self.slot.height - 1, self.slot.parent);
         if base != (record.chain, record.base_height, record.base_digest)
             || !abandoned_views.eq(record.abandoned_views.iter().cloned())
         {
             return Err(RecordError::Malformed { chain });
         }
-        let accepted_records = record.accepted_records.iter().cloned();
-        let branches: Result<Vec<_>, _> = accepted_records
-            .map(|accepted| self.check_acceptance(accepted))
-            .collect();
-        (branches?.into_iter()).for_each(|branch| self.store_branch(branch));
         (record.inherited_records.iter())
             .try_for_each(|inherited| self.inherit_record(inherited))?;
         self.fields.last_record = Some(record.summarize());
@@ -106,7 +122,7 @@ impl<'a> RecoveryBuilder<'a> {
         Ok(())
     }
 
-    /// Accepts an applied record of another chain, unless the base has it or a later one.
+    /// Accepts the record of another chain without its approval, unless it or a later one is accepted.
     fn inherit_record(&mut self, record: &RecordSummary) -> Result<(), RecordError> {
         let mut branch = self.fields.get_cited_branch(record.chain);
         if !branch.has_accepted(record) {

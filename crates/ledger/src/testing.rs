@@ -128,11 +128,11 @@ impl TestLedger {
             abandoned_views,
             unknown_sources: vec![(Source::Gateway(0), UnknownCause::Silent)],
             nonces: Default::default(),
-            accepted_records: Vec::new(),
-            inherited_records: Vec::from_iter(
-                (self.network.genesis.get_parent(chain))
-                    .and_then(|parent| self.chains[&parent].state.header.get_applied_root_record()),
-            ),
+            inherited_records: match chain {
+                ChainId::Root => Vec::new(),
+                _ => (self.chains[&ChainId::Root].state.header)
+                    .list_required_records(&self.network.genesis, chain),
+            },
         })
     }
 

@@ -3,6 +3,8 @@
 //! A record names a *base* block and a *first view* far above every earlier vote. The chain continues
 //! with an empty child of the base in that view, and the views between the two are *abandoned*.
 
+mod acceptance;
+
 use std::{fmt, ops::Range};
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -14,6 +16,7 @@ use crate::{
     genesis::{COMMITTEE_SIZE, Genesis},
     header::{BlockVersion, Header},
 };
+pub use acceptance::{Acceptance, list_citing_chains};
 
 /// Every first view is a multiple of this. Consensus needs 348 years for it at 100 views a second.
 pub const FIRST_VIEW_STEP: u64 = 1 << 40;
@@ -61,10 +64,8 @@ pub struct RecoveryRecord {
     pub unknown_sources: Vec<(Source, UnknownCause)>,
     /// By seat, the random number of the node's current start. It dates the record after a lost log.
     pub nonces: [u64; COMMITTEE_SIZE],
-    /// The signed records of stopped zones, which the root accepts in its own record's block.
-    pub accepted_records: Vec<RecordSummary>,
-    /// The applied records of other chains, whose acceptance the abandoned blocks may have held. The
-    /// record's block accepts them again. A zone also inherits the root's, to require it of its shards.
+    /// The records of other chains whose acceptance the abandoned blocks may have held. The record's
+    /// block accepts them again. That of a stopped root is only signed, and not applied yet.
     pub inherited_records: Vec<RecordSummary>,
 }
 
@@ -91,7 +92,8 @@ pub struct CitedBranch {
     /// The highest view of a cited certificate.
     pub view: u64,
     pub accepted_record: Option<RecordSummary>,
-    /// For a shard, the digest of the root's last record that it has accepted.
+    /// On a zone, the digest of the root's last record that the shard has accepted. Until the zone cites
+    /// the branch of `accepted_record`, it is the one which that record inherits.
     pub accepted_root_record: Option<Digest>,
 }
 
@@ -136,7 +138,7 @@ pub enum RecordError {
     )]
     SupersededRecord { chain: ChainId, first_view: u64 },
     #[error(
-        "RESTART-1: the record of chain={chain} does not inherit that of applied_chain={applied_chain}. Propose again while that chain and the parent answer"
+        "RESTART-1: the record of chain={chain} does not inherit that of applied_chain={applied_chain}. Propose again while that chain and the root answer"
     )]
     MissingInheritance {
         chain: ChainId,
@@ -146,44 +148,6 @@ pub enum RecordError {
         "RESTART-1: an accepted record of chain={chain} excludes the certificate of view={view}"
     )]
     AbandonedView { chain: ChainId, view: u64 },
-}
-
-/// Returns the chains whose blocks cite those of `chain`: its parent, or every shard for the root.
-pub fn list_citing_chains(genesis: &Genesis, chain: ChainId) -> Vec<ChainId> {
-    match genesis.get_parent(chain) {
-        Some(parent) => vec![parent],
-        None => genesis.list_shards().map(ChainId::Shard).collect(),
-    }
-}
-
-/// Returns the citing chains whose acceptance of `record` none of the verified `headers` shows. A shard's
-/// acceptance counts only in a header of its zone, so that the shard's own recovery cannot undo it.
-pub fn list_missing_acceptances(
-    genesis: &Genesis,
-    record: &RecordSummary,
-    headers: &[&Header],
-) -> Vec<ChainId> {
-    let shows_acceptance = |header: &Header, citing_chain| match citing_chain {
-        ChainId::Shard(_) => {
-            genesis.get_parent(citing_chain) == Some(header.chain)
-                && header.get_cited_branch(citing_chain).accepted_root_record == Some(record.digest)
-        }
-        _ => {
-            header.chain == citing_chain
-                && header
-                    .get_cited_branch(record.chain)
-                    .accepted_record
-                    .as_ref()
-                    == Some(record)
-        }
-    };
-    let mut chains = list_citing_chains(genesis, record.chain);
-    chains.retain(|chain| {
-        !headers
-            .iter()
-            .any(|header| shows_acceptance(header, *chain))
-    });
-    chains
 }
 
 impl UnknownCause {
@@ -241,18 +205,20 @@ impl RecoveryRecord {
         }
     }
 
-    /// A parent accepts this record only if it inherits the parent's [`Header::get_applied_root_record`].
-    /// Otherwise a shard and its zone could both lose that acceptance, and mint an abandoned seal.
-    pub fn check_inheritance(&self, applied: Option<&RecordSummary>) -> Result<(), RecordError> {
-        match applied {
-            Some(record) if !self.inherited_records.contains(record) => {
-                Err(RecordError::MissingInheritance {
-                    chain: self.chain,
-                    applied_chain: record.chain,
-                })
-            }
-            _ => Ok(()),
-        }
+    /// Returns the record of the root that this one inherits.
+    pub fn find_root_record(&self) -> Option<&RecordSummary> {
+        (self.inherited_records.iter()).find(|record| record.chain == ChainId::Root)
+    }
+
+    /// The root accepts this record only if it inherits all of [`Header::list_required_records`].
+    pub fn check_inheritance(&self, required: &[RecordSummary]) -> Result<(), RecordError> {
+        let is_missing = |record: &&RecordSummary| !self.inherited_records.contains(record);
+        required.iter().find(is_missing).map_or(Ok(()), |record| {
+            Err(RecordError::MissingInheritance {
+                chain: self.chain,
+                applied_chain: record.chain,
+            })
+        })
     }
 
     /// No leader can reach a valid first view, so only signers can put a record in a block.
@@ -261,8 +227,7 @@ impl RecoveryRecord {
             && self.first_view() - self.base_view() <= MAX_ABANDONED_VIEW_COUNT
             && self.first_view().is_multiple_of(FIRST_VIEW_STEP)
             && self.abandoned_views.len().max(self.unknown_sources.len()) <= MAX_RECORD_LIST_SIZE
-            && self.inherited_records.len() <= MAX_RECORD_LIST_SIZE
-            && (self.chain == ChainId::Root || self.accepted_records.is_empty());
+            && self.inherited_records.len() <= MAX_RECORD_LIST_SIZE;
         let chain = self.chain;
         is_valid
             .then_some(())
@@ -361,14 +326,16 @@ impl Header {
         self.recovery_fields()?.last_record.as_ref()
     }
 
-    /// Returns the root's last record, on the root, or the one that a zone has inherited. A shard also
-    /// accepts records that are never applied, so its header shows none.
-    pub fn get_applied_root_record(&self) -> Option<RecordSummary> {
-        match self.chain {
-            ChainId::Root => self.last_record().cloned(),
-            ChainId::Zone(_) => self.get_cited_branch(ChainId::Root).accepted_record,
-            ChainId::Shard(_) => None,
+    /// Rule RESTART-3: returns the records that one of `chain` must inherit before the root accepts it after
+    /// this block: the root's last one, and for a zone those of its shards. Other tiers require none.
+    pub fn list_required_records(&self, genesis: &Genesis, chain: ChainId) -> Vec<RecordSummary> {
+        if self.chain != ChainId::Root {
+            return Vec::new();
         }
+        let shard_records = (self.cited_branches().iter())
+            .filter(|branch| genesis.get_parent(branch.chain) == Some(chain))
+            .filter_map(|branch| branch.accepted_record.as_ref());
+        Vec::from_iter(self.last_record().into_iter().chain(shard_records).cloned())
     }
 
     pub fn recovery_entry(&self) -> Option<&RecoveryEntry> {
@@ -378,6 +345,11 @@ impl Header {
     /// Tells whether a record up to this block has removed the block of `view` from this chain.
     pub fn abandons_view(&self, view: u64) -> bool {
         (self.last_record()).is_some_and(|record| record.abandons_view(view))
+    }
+
+    /// Returns how far this block and its ancestors cite each chain.
+    pub fn cited_branches(&self) -> &[CitedBranch] {
+        (self.recovery_fields()).map_or(&[], |fields| &fields.cited_branches)
     }
 
     /// Returns how far this block and its ancestors cite `chain`.

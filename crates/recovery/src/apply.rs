@@ -1,11 +1,11 @@
 //! Takes a signed record to the citing chains, and then certifies its block.
 
 use futures::future::join_all;
-use shardnote_api::recovery::{Acceptance, Proposal, RecoveryRequest, RecoveryResponse};
+use shardnote_api::recovery::{Proposal, RecoveryRequest, RecoveryResponse};
 use shardnote_protocol::{
     certificate::{HeaderProof, Linked, Segment},
     chain::ChainId,
-    recovery::{RecoveryRecord, SignedRecord, list_citing_chains, list_missing_acceptances},
+    recovery::{Acceptance, RecoveryRecord, SignedRecord, list_citing_chains},
 };
 
 use crate::{Coordinator, Endpoints, RecoveryError};
@@ -27,19 +27,16 @@ impl<E: Endpoints> Coordinator<'_, E> {
     }
 
     /// Runs the steps that remain after the signatures, and returns the chain's height once it has a
-    /// block after the record's. `root_record` is that of a stopped root, which lists this zone's.
+    /// block after the record's. For the root, `stopped_records` are those of the other stopped chains.
     pub async fn apply_record(
         &self,
         proposal: &Proposal,
-        root_record: Option<SignedRecord>,
+        stopped_records: Vec<SignedRecord>,
     ) -> Result<u64, RecoveryError> {
         let (record, chain) = (&proposal.record, proposal.record.chain);
         if self.find_applied_head(record).await.is_none() {
             let signed = self.collect_approvals(record).await?;
-            let acceptance = match root_record {
-                Some(root_record) => Acceptance::RootRecord(Box::new(root_record)),
-                None => self.wait_for_acceptance(signed).await?,
-            };
+            let acceptance = self.wait_for_acceptance(signed, stopped_records).await?;
             self.certify_record_block(proposal, acceptance).await?;
         }
         for _ in 0..self.max_poll_count {
@@ -67,49 +64,83 @@ impl<E: Endpoints> Coordinator<'_, E> {
         .collect()
     }
 
-    /// Submits `signed` to the citing chains until all have finalized it, or one cannot.
+    /// Submits `signed` to the citing chains until all have finalized it, or one cannot. A shard that has one
+    /// of `stopped_records` accepts it through that record.
     pub async fn wait_for_acceptance(
         &self,
         signed: SignedRecord,
+        stopped_records: Vec<SignedRecord>,
     ) -> Result<Acceptance, RecoveryError> {
         let (genesis, summary) = (self.committees.genesis(), signed.record.summarize());
-        let (chain, record) = (summary.chain, signed.record.clone());
-        let request = RecoveryRequest::AcceptRecord(Box::new(signed));
-        // The root knows no shard's keys, so the zones show what their shards have accepted.
-        let showing_chains = match genesis.get_parent(chain) {
-            Some(parent) => vec![parent],
-            None => genesis.list_children(chain).collect(),
+        let (chain, record) = (summary.chain, &signed.record);
+        for stopped in stopped_records.iter().map(|signed| &signed.record) {
+            if stopped.find_root_record() != Some(&summary) {
+                return Err(RecoveryError::NoRootRecord {
+                    chain: stopped.chain,
+                    record_chain: chain,
+                });
+            }
+        }
+        let find_stopped = |chain| {
+            (stopped_records.iter()).find(|signed: &&SignedRecord| signed.record.chain == chain)
         };
         let mut chains = list_citing_chains(genesis, chain);
+        let showing_chains = match chain {
+            ChainId::Root => {
+                let list_zones = || genesis.list_children(chain);
+                let stopped_zones = list_zones().filter(|zone| find_stopped(*zone).is_some());
+                let shards = stopped_zones.flat_map(|zone| genesis.list_children(zone));
+                list_zones().chain(shards).collect()
+            }
+            _ => chains.clone(),
+        };
+        let key_changes = (self.committees.list_changes().into_iter())
+            .map(|known| known.change)
+            .filter(|change| matches!(change.chain, ChainId::Shard(_)))
+            .filter(|change| showing_chains.contains(&change.chain));
+        let mut acceptance = Acceptance {
+            headers: Vec::new(),
+            stopped_records: stopped_records.clone(),
+            key_changes: key_changes.collect(),
+        };
         for _ in 0..self.max_poll_count {
             for head in self.fetch_heads(&chains).await {
                 let (citing_chain, branch) =
                     (head.header.chain, head.header.get_cited_branch(chain));
                 if branch.accepted_record.as_ref() != Some(&summary) {
-                    let applied = head.header.get_applied_root_record();
+                    let required_records = match chain {
+                        ChainId::Root => Vec::new(),
+                        _ => head.header.list_required_records(genesis, chain),
+                    };
                     (branch.check_record(&summary))
-                        .and_then(|()| record.check_inheritance(applied.as_ref()))
+                        .and_then(|()| record.check_inheritance(&required_records))
                         .map_err(|cause| RecoveryError::Unacceptable {
                             citing_chain,
                             cause,
                         })?;
                 }
             }
-            let heads = self.fetch_heads(&showing_chains).await;
-            let headers = Vec::from_iter(heads.iter().map(|head| &head.header));
-            chains = list_missing_acceptances(genesis, &summary, &headers);
+            acceptance.headers = self.fetch_heads(&showing_chains).await;
+            chains = acceptance.list_missing_chains(genesis, &summary);
             if chains.is_empty() {
-                return Ok(Acceptance::Headers(heads));
+                return Ok(acceptance);
             }
             tracing::info!(
                 ?chains,
                 "waiting until the citing chains have accepted the record"
             );
-            join_all(
-                chains
-                    .iter()
-                    .map(|chain| self.call_committee(*chain, &request)),
-            )
+            // The root takes a shard's record from the zone's header.
+            let submissions = chains.iter().filter_map(|&citing_chain| {
+                match (chain, citing_chain, find_stopped(citing_chain)) {
+                    (ChainId::Shard(_), ChainId::Root, _) => None,
+                    (_, shard, Some(stopped)) => Some((genesis.get_parent(shard)?, stopped)),
+                    _ => Some((citing_chain, &signed)),
+                }
+            });
+            join_all(submissions.map(async |(recipient, signed)| {
+                let request = RecoveryRequest::AcceptRecord(Box::new(signed.clone()));
+                self.call_committee(recipient, &request).await
+            }))
             .await;
             self.endpoints.sleep_one_epoch().await;
         }

@@ -48,6 +48,13 @@ pub enum RecoveryError {
     UnknownSources {
         sources: Vec<(Source, UnknownCause)>,
     },
+    #[error(
+        "a record of chain={chain} cannot follow that of record_chain={record_chain}; only that of a zone or a shard follows the root's signed one"
+    )]
+    NoRootRecord {
+        chain: ChainId,
+        record_chain: ChainId,
+    },
     #[error("the key has no seat in chain={chain}")]
     NoSeat { chain: ChainId },
     #[error("node={node} refuses: {cause}")]
@@ -57,7 +64,7 @@ pub enum RecoveryError {
     )]
     TooFewSigners { signer_indexes: Vec<u8> },
     #[error(
-        "these chains have not accepted the record yet: {}. Each of them and its zone must be running; repeat the command then",
+        "these chains have not accepted the record yet: {}. Each of them and its zone must be running, or for the root's record have signed one that follows it; repeat the command then",
         join_items(chains)
     )]
     NotAccepted { chains: Vec<ChainId> },

@@ -1,28 +1,42 @@
 //! Finds the records of other chains whose acceptance a stopped chain may have lost with its blocks.
 
-use shardnote_protocol::{chain::ChainId, header::Header, recovery::RecordSummary};
+use shardnote_protocol::{
+    chain::ChainId,
+    genesis::Genesis,
+    header::Header,
+    recovery::{RecordSummary, SignedRecord},
+};
 
 use crate::seats::SeatStatuses;
 
 /// Returns the records that a record of `chain` above `head` must inherit. `neighbors` are the statuses
-/// of its parent and its children.
+/// of its citing chains and its children. A `root_record` replaces the root's applied one.
 ///
-/// A child's record is left out if `head` already cites the branch that it abandons. That child is then
-/// cut off, which must not stop its siblings.
+/// A descendant's record is left out if `head` already cites the branch that it abandons. That chain is
+/// then cut off, which must not stop the others.
 pub(crate) fn list_inherited_records<'a>(
-    chain: ChainId,
-    head: Option<&Header>,
+    genesis: &Genesis,
+    (chain, head): (ChainId, Option<&Header>),
+    root_record: Option<&SignedRecord>,
     neighbors: impl Iterator<Item = &'a (ChainId, SeatStatuses)>,
 ) -> Vec<RecordSummary> {
-    let select_record = |(neighbor, statuses): &(ChainId, SeatStatuses)| {
-        let header = &statuses.find_newest_head()?.header;
-        match (chain, neighbor) {
-            (ChainId::Shard(_), _) | (_, ChainId::Root) => header.get_applied_root_record(),
-            _ => (header.last_record().cloned())
+    let headers = neighbors.filter_map(|(_, statuses)| statuses.find_newest_head());
+    let found_records = headers.flat_map(|proof| match (chain, proof.header.chain) {
+        (ChainId::Shard(_), ChainId::Zone(_)) => Vec::new(),
+        (_, ChainId::Root) => proof.header.list_required_records(genesis, chain),
+        _ => Vec::from_iter(
+            (proof.header.last_record().cloned())
                 .filter(|record| head.is_none_or(|head| can_inherit(head, record))),
+        ),
+    });
+    let mut records = Vec::from_iter(root_record.map(|signed| signed.record.summarize()));
+    for record in found_records {
+        let is_replaced = root_record.is_some() && record.chain == ChainId::Root;
+        if !is_replaced && !records.contains(&record) {
+            records.push(record);
         }
-    };
-    neighbors.filter_map(select_record).collect()
+    }
+    records
 }
 
 /// Tells whether the block of a record above `base` can inherit `record`.

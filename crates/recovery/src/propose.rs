@@ -33,16 +33,27 @@ type ArchiveTip = (Source, Result<Option<ChainTip>, ApiError>);
 
 impl<E: Endpoints> Coordinator<'_, E> {
     /// Reads all sources of `chain`, gives its nodes the certified blocks that they lack, and returns a
-    /// record for the highest notarized block. Only the root can have `accepted_records`.
+    /// record for the highest notarized block. `root_record` is that of a stopped root.
     pub async fn propose_record(
         &self,
         chain: ChainId,
-        accepted_records: Vec<SignedRecord>,
+        root_record: Option<SignedRecord>,
     ) -> Result<Proposal, RecoveryError> {
         let genesis = self.committees.genesis();
         genesis
             .get_committee(chain)
             .ok_or(RecoveryError::UnknownChain { chain })?;
+        if let Some(signed) = &root_record
+            && (chain == ChainId::Root
+                || signed.record.chain != ChainId::Root
+                || signed.verify(self.committees).is_err())
+        {
+            let record_chain = signed.record.chain;
+            return Err(RecoveryError::NoRootRecord {
+                chain,
+                record_chain,
+            });
+        }
         let fetch_tip = async |archive| (archive, self.endpoints.fetch_tip(archive, chain).await);
         let tips = join_all(self.endpoints.list_archives().into_iter().map(fetch_tip)).await;
         let fetch_chain = async |other| (other, self.fetch_statuses(other).await);
@@ -54,17 +65,21 @@ impl<E: Endpoints> Coordinator<'_, E> {
         .await;
 
         let children = join_all(genesis.list_children(chain).map(fetch_chain)).await;
-        // Zone nodes hold the root's recent blocks (rule RELAY-1), and the root has no parent.
-        let (zones, parents) = match chain {
-            ChainId::Root => (&children[..], &[][..]),
-            _ => (&[][..], &citing_chains[..]),
+        // Zone nodes hold the root's recent blocks (rule RELAY-1).
+        let zones = match chain {
+            ChainId::Root => &children[..],
+            _ => &[],
         };
 
         let sources = list_block_sources(&tips, zones);
         let statuses = self.synchronize_nodes(chain, &sources).await;
         let head = select_common_head(chain, &statuses)?;
-        let inherited_records =
-            list_inherited_records(chain, head, parents.iter().chain(&children));
+        let inherited_records = list_inherited_records(
+            genesis,
+            (chain, head),
+            root_record.as_ref(),
+            citing_chains.iter().chain(&children),
+        );
         let branch = (self.find_notarized_branch(chain, head, &inherited_records)).await;
         let base = branch.blocks.last().map(|block| &block.header).or(head);
         let base = base.ok_or(RecoveryError::NoBlock { chain })?;
@@ -109,9 +124,6 @@ impl<E: Endpoints> Coordinator<'_, E> {
                 citing_chains.iter().chain(&children),
             ),
             nonces: std::array::from_fn(get_nonce),
-            accepted_records: (accepted_records.iter())
-                .map(|signed| signed.record.summarize())
-                .collect(),
             inherited_records,
         };
         record.check_format()?;
@@ -122,19 +134,10 @@ impl<E: Endpoints> Coordinator<'_, E> {
                 cause,
             })?;
         }
-        for accepted in &record.accepted_records {
-            let citing_chain = chain;
-            (base.get_cited_branch(accepted.chain).check_record(accepted)).map_err(|cause| {
-                RecoveryError::Unacceptable {
-                    citing_chain,
-                    cause,
-                }
-            })?;
-        }
         Ok(Proposal {
             record,
             branch,
-            accepted_records,
+            root_record,
         })
     }
 

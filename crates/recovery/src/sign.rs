@@ -29,7 +29,10 @@ impl<E: Endpoints> Coordinator<'_, E> {
             .iter()
             .position(|member| *member == key.public_key());
         let index = index.ok_or(RecoveryError::NoSeat { chain })? as u8;
-        let current = self.propose_record(chain, Vec::new()).await?.record;
+        let current = (self
+            .propose_record(chain, proposal.root_record.clone())
+            .await?)
+            .record;
         if current.base_view() > record.base_view() {
             let (height, base_height) = (current.base_height, record.base_height);
             return Err(RecoveryError::LaterBlock {
@@ -37,10 +40,7 @@ impl<E: Endpoints> Coordinator<'_, E> {
                 base_height,
             });
         }
-        // A zone may have applied a record that the root's accepts since the proposal.
-        let is_omitted = |found: &&RecordSummary| {
-            !record.inherited_records.contains(found) && !record.accepted_records.contains(found)
-        };
+        let is_omitted = |found: &&RecordSummary| !record.inherited_records.contains(found);
         let is_unproven = |listed: &&RecordSummary| !current.inherited_records.contains(listed);
         if let Some(other) = (current.inherited_records.iter().find(is_omitted))
             .or_else(|| record.inherited_records.iter().find(is_unproven))

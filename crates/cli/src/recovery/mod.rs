@@ -39,9 +39,9 @@ pub enum RecoveryCommand {
         /// The stopped chain: root, zone-N or shard-N
         #[arg(long)]
         chain: ChainId,
-        /// For the root: also accept this signed proposal of a stopped zone; may be repeated
-        #[arg(long = "accept-zone", value_name = "PROPOSAL")]
-        zone_files: Vec<PathBuf>,
+        /// For a zone or a shard while the root is stopped: the root's signed proposal
+        #[arg(long = "after-root", value_name = "PROPOSAL")]
+        root_file: Option<PathBuf>,
     },
     /// Make one running node stop voting and sign a proposal
     Sign {
@@ -58,9 +58,9 @@ pub enum RecoveryCommand {
     Apply {
         #[command(flatten)]
         common: Common,
-        /// For a zone while the root is stopped: the root's signed proposal, which accepts this one
-        #[arg(long = "accepted-by", value_name = "PROPOSAL")]
-        root_file: Option<PathBuf>,
+        /// For the root: the signed proposal of another stopped chain; may be repeated
+        #[arg(long = "stopped", value_name = "PROPOSAL")]
+        stopped_files: Vec<PathBuf>,
     },
 }
 
@@ -177,20 +177,16 @@ impl RecoveryCommand {
             signed.with_context(|| format!("{path:?} is not signed"))
         };
         let (record, outcome) = match &self {
-            Self::Propose { zone_files, .. } => {
+            Self::Propose { root_file, .. } => {
                 ensure!(
                     !path.exists(),
                     "{path:?} exists; a new proposal needs a new file"
                 );
-                ensure!(
-                    chain == ChainId::Root || zone_files.is_empty(),
-                    "--accept-zone applies only to --chain root"
-                );
-                let zone_records =
-                    futures::future::try_join_all(zone_files.iter().map(collect_approvals));
-                let proposal = coordinator
-                    .propose_record(chain, zone_records.await?)
-                    .await?;
+                let root_record = match root_file {
+                    Some(path) => Some(collect_approvals(path).await?),
+                    None => None,
+                };
+                let proposal = coordinator.propose_record(chain, root_record).await?;
                 create_file(path, &encode(&(network.genesis.id(), &proposal)))?;
                 let outcome = format!("Wrote {path:?}. Seven nodes must now sign it.");
                 (proposal.record, outcome)
@@ -215,13 +211,11 @@ impl RecoveryCommand {
                     format!("{node} has signed it, and does not vote until a record is applied.");
                 (proposal.record, outcome)
             }
-            Self::Apply { root_file, .. } => {
+            Self::Apply { stopped_files, .. } => {
                 let proposal = read_proposal(path, &network)?;
-                let root_record = match root_file {
-                    Some(path) => Some(collect_approvals(path).await?),
-                    None => None,
-                };
-                let height = coordinator.apply_record(&proposal, root_record).await?;
+                let stopped_records =
+                    futures::future::try_join_all(stopped_files.iter().map(collect_approvals));
+                let height = (coordinator.apply_record(&proposal, stopped_records.await?)).await?;
                 (
                     proposal.record,
                     format!("{chain} is running again, at height {height}."),

@@ -3,7 +3,7 @@
 use shardnote_ledger::{execute_block, execute_pruned_block};
 use shardnote_protocol::{
     block::{Block, Body},
-    recovery::{FIRST_VIEW_STEP, list_missing_acceptances},
+    recovery::{Acceptance, FIRST_VIEW_STEP, SignedRecord},
 };
 
 use super::*;
@@ -33,6 +33,33 @@ fn cite_block(ledger: &mut TestLedger, chain: ChainId, block: &Block) -> Result<
     });
     ledger.finalize_block(executed.map_err(|error| error.to_string())?);
     Ok(())
+}
+
+/// Returns the newest header of each chain, and `stopped_records`.
+fn collect_acceptance(ledger: &TestLedger, stopped_records: &[SignedRecord]) -> Acceptance {
+    let headers = ledger.chains.values().map(|chain| &chain.state.header);
+    Acceptance {
+        headers: Vec::from_iter(headers.map(|header| ledger.network.certify_header(header))),
+        stopped_records: stopped_records.to_vec(),
+        key_changes: Vec::new(),
+    }
+}
+
+/// Makes the parent of `chain` cite its newest block.
+fn report_chain(ledger: &mut TestLedger, chain: ChainId) {
+    let parent = ledger.network.genesis.get_parent(chain).unwrap();
+    cite_block(ledger, parent, &get_last_block(ledger, chain)).unwrap();
+}
+
+/// Returns a record of `chain` that inherits only the one of `root`.
+fn create_following_record(
+    ledger: &TestLedger,
+    chain: ChainId,
+    root: &SignedRecord,
+) -> SignedRecord {
+    let mut record = ledger.create_record(chain, 2).record;
+    record.inherited_records = vec![root.record.summarize()];
+    ledger.network.sign_record(record)
 }
 
 const CITATIONS: [(ChainId, ChainId); 3] = [
@@ -170,8 +197,7 @@ fn the_acceptance_of_a_root_record_counts_once_each_zone_cites_it() {
         ledger.create_record(ChainId::Root, 1),
     );
     let list_missing_chains = |ledger: &TestLedger| {
-        let headers = Vec::from_iter(ledger.chains.values().map(|chain| &chain.state.header));
-        list_missing_acceptances(&genesis, &signed.record.summarize(), &headers)
+        collect_acceptance(ledger, &[]).list_missing_chains(&genesis, &signed.record.summarize())
     };
     let shards = Vec::from_iter(genesis.list_shards().map(ChainId::Shard));
     for (index, &shard) in shards.iter().enumerate() {
@@ -184,22 +210,87 @@ fn the_acceptance_of_a_root_record_counts_once_each_zone_cites_it() {
 }
 
 #[test]
-fn a_stopped_root_accepts_the_record_of_a_zone_within_its_own() {
+fn a_stopped_shard_accepts_the_root_record_through_its_own() {
     let mut ledger = create_running_ledger();
-    let old_block = extend_chain(&mut ledger.clone(), ZONE_CHAIN);
-    let mut record = ledger.create_record(ChainId::Root, 1).record;
-    record.accepted_records = vec![ledger.create_record(ZONE_CHAIN, 1).record.summarize()];
-    let mut citing_root = ledger.clone();
-    ledger.apply_record(&record).unwrap();
+    let genesis = ledger.network.genesis.clone();
+    let root = ledger.create_record(ChainId::Root, 1);
+    let is_missing = |ledger: &TestLedger, stopped_records: &[SignedRecord]| {
+        (collect_acceptance(ledger, stopped_records))
+            .list_missing_chains(&genesis, &root.record.summarize())
+            .contains(&SHARD_CHAIN)
+    };
+    let [shard, zone] =
+        [SHARD_CHAIN, ZONE_CHAIN].map(|chain| create_following_record(&ledger, chain, &root));
+    let [unrelated_shard, unrelated_zone] =
+        [SHARD_CHAIN, ZONE_CHAIN].map(|chain| ledger.create_record(chain, 1));
+    assert!(!is_missing(&ledger, &[shard.clone(), zone.clone()]));
+    assert!(is_missing(&ledger, &[shard.clone(), unrelated_zone]));
+    assert!(is_missing(
+        &ledger,
+        &[unrelated_shard.clone(), zone.clone()]
+    ));
+
+    let mut running_shard = ledger.clone();
+    running_shard.accept_record(SHARD_CHAIN, &root).unwrap();
+    assert!(!is_missing(&running_shard, &[zone]));
+
+    ledger.accept_record(ZONE_CHAIN, &unrelated_shard).unwrap();
+    assert!(is_missing(&ledger, &[]));
+    ledger.accept_record(ZONE_CHAIN, &shard).unwrap();
+    assert!(!is_missing(&ledger, &[]));
+}
+
+#[test]
+fn a_zone_cannot_lose_an_acceptance_on_which_its_shard_has_resumed() {
+    let mut ledger = create_running_ledger();
+    let (genesis, signed) = (
+        ledger.network.genesis.clone(),
+        ledger.create_record(SHARD_CHAIN, 1),
+    );
+    let early_zone_record = ledger.create_record(ZONE_CHAIN, 1);
+    let list_missing_chains = |ledger: &TestLedger| {
+        collect_acceptance(ledger, &[]).list_missing_chains(&genesis, &signed.record.summarize())
+    };
+    assert_eq!(list_missing_chains(&ledger), [ZONE_CHAIN, ChainId::Root]);
+    ledger.accept_record(ZONE_CHAIN, &signed).unwrap();
+    assert_eq!(list_missing_chains(&ledger), [ChainId::Root]);
+    report_chain(&mut ledger, ZONE_CHAIN);
+    assert_eq!(list_missing_chains(&ledger), []);
+    let result = ledger.accept_record(ChainId::Root, &early_zone_record);
+    assert_breaks_rule(result, "RESTART-1");
+}
+
+/// The root has lost its acceptance, and the zone then loses its own. The shard is silent both times.
+#[test]
+fn the_record_of_a_shard_survives_the_recoveries_of_the_root_and_its_zone() {
+    let mut ledger = create_running_ledger();
+    let (early_ledger, shard) = (ledger.clone(), ledger.create_record(SHARD_CHAIN, 1));
+    let abandoned_block = extend_chain(&mut ledger.clone(), SHARD_CHAIN);
+    ledger.accept_record(ZONE_CHAIN, &shard).unwrap();
+    ledger.apply_record(&shard.record).unwrap();
+    report_chain(&mut ledger, SHARD_CHAIN);
+    let mut acceptance = collect_acceptance(&ledger, &[]);
+    (acceptance.headers).retain(|proof| proof.header.chain == ZONE_CHAIN);
+    let mut root = ledger.create_record(ChainId::Root, 1).record;
+    for is_inherited in [false, true] {
+        root.inherited_records = Vec::from_iter(is_inherited.then(|| shard.record.summarize()));
+        ledger = early_ledger.clone();
+        ledger.apply_record(&root).unwrap();
+        let result = acceptance.check_inheritance(&ledger.chains[&ChainId::Root].state.header);
+        assert_eq!(result.is_ok(), is_inherited);
+    }
+
+    let zone = ledger.create_record(ZONE_CHAIN, 1);
+    let forgetful_zone =
+        create_following_record(&ledger, ZONE_CHAIN, &ledger.network.sign_record(root));
+    let error = (ledger.accept_record(ChainId::Root, &forgetful_zone)).unwrap_err();
+    assert!(error.to_string().contains("does not inherit"), "{error}");
+    ledger.accept_record(ChainId::Root, &zone).unwrap();
+    ledger.apply_record(&zone.record).unwrap();
     assert_breaks_rule(
-        cite_block(&mut ledger, ChainId::Root, &old_block),
+        cite_block(&mut ledger, ZONE_CHAIN, &abandoned_block),
         "RESTART-1",
     );
-
-    cite_block(&mut citing_root, ChainId::Root, &old_block).unwrap();
-    let mut later_record = citing_root.create_record(ChainId::Root, 1).record;
-    later_record.accepted_records = record.accepted_records;
-    assert_breaks_rule(citing_root.apply_record(&later_record), "RESTART-1");
 }
 
 #[test]
@@ -295,7 +386,7 @@ fn a_verifier_that_has_seen_the_new_branch_refuses_the_old_one() {
 
 /// The records are signed without reading any other chain, so only the ledgers can refuse them.
 #[test]
-fn the_record_of_a_zone_and_then_of_its_shard_must_inherit_the_last_record_of_the_root() {
+fn the_record_of_a_zone_or_a_shard_must_inherit_the_last_record_of_the_root() {
     let mut ledger = create_running_ledger();
     let abandoned_seal = extend_chain(&mut ledger.clone(), ChainId::Root);
     let mut minting_ledger = ledger.clone();
@@ -303,16 +394,33 @@ fn the_record_of_a_zone_and_then_of_its_shard_must_inherit_the_last_record_of_th
     // The shard and its zone have lost the blocks that accepted this record.
     let root_record = ledger.create_record(ChainId::Root, 1).record;
     ledger.apply_record(&root_record).unwrap();
-    for (chain, parent) in [(ZONE_CHAIN, ChainId::Root), (SHARD_CHAIN, ZONE_CHAIN)] {
-        let signed = ledger.create_record(chain, 1);
-        let mut record = signed.record.clone();
+    let sign_without_inheritance = |ledger: &TestLedger, chain| {
+        let mut record = ledger.create_record(chain, 1).record;
         record.inherited_records.clear();
-        let result = ledger.accept_record(parent, &ledger.network.sign_record(record));
-        let error = result.unwrap_err();
-        assert!(error.to_string().contains("does not inherit"), "{error}");
-        ledger.accept_record(parent, &signed).unwrap();
-        ledger.apply_record(&signed.record).unwrap();
+        ledger.network.sign_record(record)
+    };
+    let result = ledger.accept_record(
+        ChainId::Root,
+        &sign_without_inheritance(&ledger, ZONE_CHAIN),
+    );
+    let error = result.unwrap_err();
+    assert!(error.to_string().contains("does not inherit"), "{error}");
+    let zone = ledger.create_record(ZONE_CHAIN, 1);
+    ledger.accept_record(ChainId::Root, &zone).unwrap();
+    ledger.apply_record(&zone.record).unwrap();
+
+    let shard = ledger.create_record(SHARD_CHAIN, 2);
+    let rows = [
+        (sign_without_inheritance(&ledger, SHARD_CHAIN), None),
+        (shard.clone(), Some(shard.record.summarize())),
+    ];
+    for (signed, expected_record) in rows {
+        ledger.accept_record(ZONE_CHAIN, &signed).unwrap();
+        report_chain(&mut ledger, ZONE_CHAIN);
+        let branch = (ledger.chains[&ChainId::Root].state.header).get_cited_branch(SHARD_CHAIN);
+        assert_eq!(branch.accepted_record, expected_record);
     }
+    ledger.apply_record(&shard.record).unwrap();
     assert_breaks_rule(
         cite_block(&mut ledger, SHARD_CHAIN, &abandoned_seal),
         "RESTART-1",

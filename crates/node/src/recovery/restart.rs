@@ -16,8 +16,8 @@ use crate::{
 };
 use commonware_cryptography::Signer;
 use shardnote_api::recovery::{
-    Acceptance, NotarizedBranch, Proposal, RecoveryRequest, RecoveryResponse, SeatApproval,
-    SeatStatus, encode_authorization,
+    NotarizedBranch, Proposal, RecoveryRequest, RecoveryResponse, SeatApproval, SeatStatus,
+    encode_authorization,
 };
 use shardnote_ledger::{BlockBuilder, LedgerError};
 use shardnote_protocol::{
@@ -27,11 +27,8 @@ use shardnote_protocol::{
     },
     chain::ChainId,
     digest::Digest,
-    header::{BlockContext, Header},
-    recovery::{
-        RecordError, RecordSummary, RecoveryRecord, SignedRecord, Source, UnknownCause,
-        list_missing_acceptances,
-    },
+    header::BlockContext,
+    recovery::{Acceptance, RecordError, RecoveryRecord, SignedRecord, Source, UnknownCause},
     signature::{PublicKey, Signature},
 };
 use std::{convert::Infallible, sync::Arc};
@@ -72,8 +69,6 @@ enum Refusal {
         header_count: usize,
         max_count: usize,
     },
-    #[error("the proposal lacks the signed form of a record that it accepts")]
-    UnsignedRecord,
     #[error(transparent)]
     Promise(#[from] PromiseConflict),
     #[error(transparent)]
@@ -162,50 +157,21 @@ fn check_acceptance(
     record: &RecoveryRecord,
     acceptance: &Acceptance,
 ) -> Result<(), Refusal> {
-    let (genesis, summary) = (&replica.membership.genesis, record.summarize());
-    let chains = match acceptance {
-        Acceptance::Headers(proofs) => {
-            let (header_count, max_count) = (proofs.len(), genesis.list_chains().count());
-            if header_count > max_count {
-                return Err(Refusal::TooManyHeaders {
-                    header_count,
-                    max_count,
-                });
-            }
-            for proof in proofs {
-                proof.verify_tip(&replica.committees, proof.header.chain)?;
-            }
-            let headers = Vec::from_iter(proofs.iter().map(|proof| &proof.header));
-            list_missing_acceptances(genesis, &summary, &headers)
-        }
-        Acceptance::RootRecord(signed) => {
-            signed.verify(&replica.committees)?;
-            let parent = genesis.get_parent(record.chain);
-            let is_listed = parent == Some(signed.record.chain)
-                && signed.record.accepted_records.contains(&summary);
-            Vec::from_iter((!is_listed).then_some(parent.unwrap_or(record.chain)))
-        }
-    };
+    let genesis = &replica.membership.genesis;
+    let header_count = acceptance
+        .headers
+        .len()
+        .max(acceptance.stopped_records.len());
+    let max_count = genesis.list_chains().count();
+    if header_count > max_count {
+        return Err(Refusal::TooManyHeaders {
+            header_count,
+            max_count,
+        });
+    }
+    acceptance.verify(&replica.committees)?;
+    let chains = acceptance.list_missing_chains(genesis, &record.summarize());
     (chains.is_empty().then_some(())).ok_or(Refusal::NotAccepted { chains })
-}
-
-/// The root's `header` must accept the last record of each zone, unless it cites that zone's old branch.
-/// The headers of `acceptance` show those records even if the zones were silent during the proposal.
-fn check_zone_records(header: &Header, acceptance: &Acceptance) -> Result<(), RecordError> {
-    let (Acceptance::Headers(proofs), ChainId::Root) = (acceptance, header.chain) else {
-        return Ok(());
-    };
-    let mut records = proofs.iter().filter_map(|proof| proof.header.last_record());
-    let is_missing = |record: &&RecordSummary| {
-        record.chain != header.chain
-            && (header.get_cited_branch(record.chain).check_record(record)).is_ok()
-    };
-    records.find(is_missing).map_or(Ok(()), |record| {
-        Err(RecordError::MissingInheritance {
-            chain: header.chain,
-            applied_chain: record.chain,
-        })
-    })
 }
 
 /// Rule RESTART-2: fails if a known record has abandoned the head, or the newest stored block of the
@@ -433,22 +399,11 @@ impl<E: Runtime> Recovery<E> {
             return Err(Refusal::StaleRecord);
         }
         self.build_record_block(&proposal).await?;
-        // No notarized block holds the chain's own record, so the head has the base's.
-        let applied = replica.chain.head().state.header.get_applied_root_record();
-        (proposal.accepted_records.iter())
-            .try_for_each(|signed| signed.record.check_inheritance(applied.as_ref()))?;
         let damage = (Source::Node { chain, index }, UnknownCause::Damaged);
         if get_claimed_height(replica).is_none_or(|height| height > record.base_height)
             && !record.unknown_sources.contains(&damage)
         {
             return Err(Refusal::UnlistedDamage);
-        }
-        let signed_records = proposal.accepted_records.iter();
-        (signed_records.clone()).try_for_each(|signed| signed.verify(&replica.committees))?;
-        if !(signed_records.map(|signed| signed.record.summarize()))
-            .eq(record.accepted_records.clone())
-        {
-            return Err(Refusal::UnsignedRecord);
         }
         // The proposal lacks the blocks up to the head, so a power loss must not take them.
         self.prepare_log(None).await?;
@@ -471,7 +426,7 @@ impl<E: Runtime> Recovery<E> {
         log.record_promise().ok_or(Refusal::OtherRecord)?;
         check_acceptance(replica, &proposal.record, &acceptance)?;
         let block = self.build_record_block(&proposal).await?;
-        check_zone_records(&block.header, &acceptance)?;
+        acceptance.check_inheritance(&block.header)?;
         let summary = proposal.record.summarize();
         let record_vote = move || log.vote_for_record(&proposal.record);
         if !(run_blocking(&self.context, record_vote).await).map_err(NodeError::from)? {

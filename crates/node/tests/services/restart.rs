@@ -3,9 +3,7 @@
 use crate::network::{ALL_CHAINS, Network, PRIMARY, SHARD, ZONE, run_standard_network};
 use commonware_p2p::simulated::Link;
 use futures::StreamExt;
-use shardnote_api::recovery::{
-    Acceptance, Proposal, RecoveryRequest, RecoveryResponse, encode_authorization,
-};
+use shardnote_api::recovery::{Proposal, RecoveryRequest, RecoveryResponse, encode_authorization};
 use shardnote_history::{History, MemoryFiles};
 use shardnote_node::{
     ChannelId, NodeError, NodeInputs, PeerId, Phase,
@@ -16,7 +14,7 @@ use shardnote_protocol::{
     committee_tracker::CommitteeTracker,
     header::Header,
     recovery::{
-        FIRST_VIEW_STEP, RecordError, SignedRecord, Source,
+        Acceptance, FIRST_VIEW_STEP, RecordError, SignedRecord, Source,
         UnknownCause::{self, Damaged, Empty, LostLog, Silent},
     },
     signature::SigningKey,
@@ -58,7 +56,7 @@ impl Operators {
     }
 
     async fn propose_record(&self, chain: ChainId) -> Result<Proposal, RecoveryError> {
-        self.coordinator().propose_record(chain, Vec::new()).await
+        self.coordinator().propose_record(chain, None).await
     }
 
     async fn sign_record(
@@ -78,7 +76,7 @@ impl Operators {
     }
 
     async fn apply_record(&self, proposal: &Proposal) -> Result<u64, RecoveryError> {
-        self.coordinator().apply_record(proposal, None).await
+        self.coordinator().apply_record(proposal, Vec::new()).await
     }
 
     async fn collect_approvals(&self, proposal: &Proposal) -> SignedRecord {
@@ -602,8 +600,7 @@ fn a_chain_stays_stopped_without_a_copy_of_a_cited_block() {
                 matches!(&result, Err(RecoveryError::Unacceptable { cause, .. }) if is_omitted(cause)),
                 "{result:?}"
             );
-            let request =
-                RecoveryRequest::VoteForRecord(Box::new(early), Acceptance::Headers(Vec::new()));
+            let request = RecoveryRequest::VoteForRecord(Box::new(early), Acceptance::default());
             operators
                 .assert_refusal(chain, 0, request, "do not show an acceptance")
                 .await;
@@ -680,7 +677,7 @@ fn a_recovery_survives_a_power_loss_after_each_step() {
         let signed = operators.collect_approvals(&proposal).await;
         let acceptance = operators
             .coordinator()
-            .wait_for_acceptance(signed)
+            .wait_for_acceptance(signed, Vec::new())
             .await
             .unwrap();
         let operators = cut_power(network).await;
@@ -817,55 +814,48 @@ fn an_applied_record_gives_up_no_later_votes() {
 }
 
 #[test]
-fn all_tiers_recover_after_they_have_stopped_at_once() {
-    run_standard_network(&ALL_CHAINS, async |network| {
-        network.settle_batch(0, 10_000).await;
-        let mut saved_headers = Vec::new();
-        for chain in ALL_CHAINS {
-            saved_headers.push(network.lose_all_logs(chain).await);
-        }
-        let operators = Operators::new(network);
-        let zone = operators.propose_record(ZONE).await.unwrap();
-        operators
-            .sign_record(network, &zone, 0..7, &[LostLog])
-            .await
-            .unwrap();
-        let unrelated_root = operators.propose_record(ChainId::Root).await.unwrap();
-        let unrelated_root = network.cluster.network.sign_record(unrelated_root.record);
-        let result = operators
-            .coordinator()
-            .apply_record(&zone, Some(unrelated_root))
-            .await;
-        assert!(
-            matches!(
-                result,
-                Err(RecoveryError::TooFewVotes { vote_count: 0, .. })
-            ),
-            "{result:?}"
-        );
-
-        let zone_records = vec![operators.collect_approvals(&zone).await];
-        let root = operators
-            .coordinator()
-            .propose_record(ChainId::Root, zone_records)
-            .await
-            .unwrap();
-        operators
-            .sign_record(network, &root, 0..7, &[LostLog])
-            .await
-            .unwrap();
-        let root_record = operators.collect_approvals(&root).await;
-        operators
-            .coordinator()
-            .apply_record(&zone, Some(root_record))
-            .await
-            .unwrap();
-        operators.recover_chain(network, SHARD, &[LostLog]).await;
-        operators.apply_record(&root).await.unwrap();
-        for (nonce, saved) in (1..).zip(&saved_headers) {
-            network.assert_continues_after(saved, nonce).await;
-        }
-    });
+fn the_root_resumes_first_if_other_chains_have_stopped_too() {
+    let rows: [&[ChainId]; 3] = [&[ZONE, SHARD], &[ZONE], &[SHARD]];
+    for stopped_chains in rows {
+        run_standard_network(&ALL_CHAINS, async |network| {
+            network.settle_batch(0, 10_000).await;
+            let mut saved_headers = Vec::new();
+            for &chain in [ChainId::Root].iter().chain(stopped_chains) {
+                saved_headers.push(network.lose_all_logs(chain).await);
+            }
+            let operators = Operators::new(network);
+            let sign_record = async |chain, root_record| {
+                let proposal = operators
+                    .coordinator()
+                    .propose_record(chain, root_record)
+                    .await;
+                let proposal = proposal.unwrap();
+                let result = operators.sign_record(network, &proposal, 0..7, &[LostLog]);
+                result.await.unwrap();
+                (operators.collect_approvals(&proposal).await, proposal)
+            };
+            let (root_record, root) = sign_record(ChainId::Root, None).await;
+            let (mut records, mut proposals) = (Vec::new(), Vec::new());
+            for &chain in stopped_chains {
+                let (record, proposal) = sign_record(chain, Some(root_record.clone())).await;
+                records.push(record);
+                proposals.push(proposal);
+            }
+            for proposal in [&root, &proposals[0]] {
+                let result = operators.apply_record(proposal).await;
+                let is_waiting = matches!(result, Err(RecoveryError::NotAccepted { .. }));
+                assert!(is_waiting, "{result:?}");
+            }
+            let result = operators.coordinator().apply_record(&root, records).await;
+            result.unwrap();
+            for proposal in &proposals {
+                operators.apply_record(proposal).await.unwrap();
+            }
+            for (nonce, saved) in (1..).zip(&saved_headers) {
+                network.assert_continues_after(saved, nonce).await;
+            }
+        });
+    }
 }
 
 #[test]
@@ -1063,17 +1053,23 @@ fn assert_acceptance_survives_a_loss(chain: ChainId, losing_chains: &[ChainId]) 
         network.sleep(8000).await;
         let abandoned_image = network.copy_data(chain, 9);
         network.lose_blocks_after(vec![backup]).await;
-        if chain != SHARD {
-            (network.set_chain_links(lower_chains, Some(DEFAULT_LINK))).await;
-        }
+        (network.set_chain_links(lower_chains, Some(DEFAULT_LINK))).await;
         let operators = Operators::new(network);
         let proposal = operators.recover_chain(network, chain, &[LostLog]).await;
         let saved = network.get_header(chain);
 
         network.lose_blocks_after(later_backups).await;
         for &losing_chain in losing_chains {
+            // The root must cite the zone's acceptance, and the shard must get no seal of the new branch.
+            if losing_chain == SHARD {
+                network.set_chain_links(lower_chains, None).await;
+                (network.set_chain_links(upper_chains, Some(DEFAULT_LINK))).await;
+            }
             (Operators::new(network).recover_chain(network, losing_chain, &[LostLog])).await;
         }
+        let citing_chain = losing_chains[losing_chains.len() - 1];
+        let branch = network.get_header(citing_chain).get_cited_branch(chain);
+        assert_eq!(branch.accepted_record, Some(proposal.record.summarize()));
         network.stop_seats(chain, 0..10).await;
         network.restore_data(chain, 9, abandoned_image).await;
         network.start_seats(chain, 9..10).await;
@@ -1081,7 +1077,7 @@ fn assert_acceptance_survives_a_loss(chain: ChainId, losing_chains: &[ChainId]) 
             network.set_chain_links(chains, Some(DEFAULT_LINK)).await;
         }
         network.sleep(8000).await;
-        let citing_header = network.get_header(losing_chains[losing_chains.len() - 1]);
+        let citing_header = network.get_header(citing_chain);
         let cited_view = citing_header.get_cited_branch(chain).view;
         assert!(
             !proposal.record.summarize().abandons_view(cited_view),
@@ -1109,9 +1105,50 @@ fn a_shard_mints_no_abandoned_seal_after_it_and_its_zone_have_lost_the_acceptanc
     assert_acceptance_survives_a_loss(ChainId::Root, &[ZONE, SHARD]);
 }
 
+/// The zone accepts the shard's record while it is cut off from the root. It then loses that block, and is
+/// recovered while the shard is silent.
 #[test]
-fn a_zone_cites_no_abandoned_block_after_it_has_lost_the_acceptance() {
-    assert_acceptance_survives_a_loss(SHARD, &[ZONE]);
+fn a_zone_cites_no_abandoned_block_of_a_shard_that_was_silent_during_its_recovery() {
+    run_standard_network(&ALL_CHAINS, async |network| {
+        let links = [[SHARD, ZONE], [ZONE, ChainId::Root]];
+        for chains in links {
+            network.set_chain_links(chains, None).await;
+        }
+        network.sleep(2000).await;
+        let [shard_backup, zone_backup] =
+            [SHARD, ZONE].map(|chain| vec![(chain, network.copy_data(chain, 0))]);
+        let saved = network.save_transfer(0).await;
+        network.sleep(8000).await;
+        network.stop_seats(SHARD, 9..10).await;
+        let old_image = network.copy_data(SHARD, 9);
+        network.start_seats(SHARD, 9..10).await;
+        network.lose_blocks_after(shard_backup).await;
+        let operators = Operators::new(network);
+        let proposal = operators.propose_record(SHARD).await.unwrap();
+        let result = operators.sign_record(network, &proposal, 0..7, &[LostLog]);
+        result.await.unwrap();
+        let result = operators.apply_record(&proposal).await;
+        let summary = proposal.record.summarize();
+        let get_branch = |network: &Network| network.get_header(ZONE).get_cited_branch(SHARD);
+        assert_eq!(get_branch(network).accepted_record.as_ref(), Some(&summary));
+
+        network.stop_seats(SHARD, 0..10).await;
+        network.lose_blocks_after(zone_backup).await;
+        (Operators::new(network).recover_chain(network, ZONE, &[LostLog, Silent])).await;
+        network.restore_data(SHARD, 9, old_image).await;
+        network.start_seats(SHARD, 9..10).await;
+        for chains in links {
+            network.set_chain_links(chains, Some(DEFAULT_LINK)).await;
+        }
+        let cites_old_branch = |network: &Network| summary.abandons_view(get_branch(network).view);
+        network.wait_until(8000, cites_old_branch).await;
+        // So the shard must not have resumed, and its next record keeps that branch.
+        let chains = vec![ChainId::Root];
+        assert_eq!(result, Err(RecoveryError::NotAccepted { chains }));
+        network.start_seats(SHARD, 0..9).await;
+        (Operators::new(network).recover_chain(network, SHARD, &[LostLog])).await;
+        network.assert_continues_after(&saved, 1).await;
+    });
 }
 
 #[test]

@@ -70,7 +70,7 @@ async fn run_command(
 ) -> Result<u64, RecoveryError> {
     let stored = signed_proposal.borrow().clone();
     if let Some(proposal) = stored {
-        let result = coordinator.apply_record(&proposal, None).await;
+        let result = coordinator.apply_record(&proposal, Vec::new()).await;
         if let Err(RecoveryError::Unacceptable { .. } | RecoveryError::TooFewSigners { .. }) =
             result
         {
@@ -78,9 +78,7 @@ async fn run_command(
         }
         return result;
     }
-    let mut proposal = coordinator
-        .propose_record(keys[0].0.chain, Vec::new())
-        .await?;
+    let mut proposal = coordinator.propose_record(keys[0].0.chain, None).await?;
     if is_truncated {
         proposal = truncate_proposal(proposal);
     }
@@ -106,7 +104,7 @@ async fn run_command(
     }
     coordinator.collect_approvals(&proposal.record).await?;
     signed_proposal.replace(Some(proposal.clone()));
-    coordinator.apply_record(&proposal, None).await
+    coordinator.apply_record(&proposal, Vec::new()).await
 }
 
 impl Nodes {
