@@ -20,6 +20,22 @@ The label replaces the flag that marked a store as unverified. A lost flag meant
 fjall checks each block that it reads, but never a whole file, so it accepted a valid file of another store under the same name. The
 hash had covered that. The store now compares each file with its manifest's checksum once, and again if its inode or change time differs.
 
+## A label that was not bound to the contents
+
+The first version kept a label if fjall's sequence numbers showed no hole. These restart in each new store and say nothing about
+contents, so the state files of another store or of a diverged copy passed. A tester did that on all 10 nodes, and one note was paid twice.
+
+| Option | Finding |
+|---|---|
+| A random id of the store in each table | Passes a diverged copy |
+| The label in the state table too | Passes old files, because the journal restores the newest entry |
+| A chain of random ids under one key, checked against the journal | fjall flushes the replayed journal during the open. After a crash the hole is inside the files, and invisible |
+| **Each batch inserts a random key and deletes the previous one** | **Chosen.** A hole or a foreign batch leaves a second key for good, and the check reads no journal |
+
+A chain starts in a file that no journal can restore, so an empty table fails too. The deletions are weak tombstones, which a flush drops
+with their values; ordinary ones would stay until the bottom level, and each start would scan them. `store/tests/mixed_files.rs` mixes the
+files of old, foreign and diverged copies. A new node also labeled a state table that it had not written; now only a load test's does.
+
 ## What is weaker
 
 Damage that keeps every checksum valid, such as a bit that flips in memory during a compaction, was found at the next start. Now the

@@ -12,10 +12,8 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use fjall::{AbstractTree, KvSeparationOptions, SeqNo};
-use shardnote_protocol::encoding::decode;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
-use crate::continuity::Link;
 use crate::sync_marker::{SECTOR_SIZE, SyncMarker, is_zero};
 use crate::{StoreError, sync_and_evict};
 
@@ -37,15 +35,10 @@ const LOCK_TIMEOUT: Duration = Duration::from_millis(200);
 ///
 /// It changes no journal of a store that it finds corrupt, so a later call has the same result.
 pub fn check_files(directory: &Path) -> Result<(), StoreError> {
-    check_and_read_links(directory).map(drop)
-}
-
-/// Like [`check_files`], and returns the links in the journals, oldest first.
-pub(crate) fn check_and_read_links(directory: &Path) -> Result<Vec<Link>, StoreError> {
     let lock_path = directory.join("lock");
     if !lock_path.try_exists()? {
         if !directory.join("keyspaces").try_exists()? {
-            return Ok(Vec::new());
+            return Ok(());
         }
         File::create(&lock_path)?;
     }
@@ -111,7 +104,7 @@ fn check_manifests(directory: &Path) -> Result<(), StoreError> {
 }
 
 /// Truncates the newest journal at its first torn batch, and fails on any other damage.
-fn repair_journals(directory: &Path) -> Result<Vec<Link>, StoreError> {
+fn repair_journals(directory: &Path) -> Result<(), StoreError> {
     let parse_id = |path: &Path| {
         path.file_name()?
             .to_str()?
@@ -124,7 +117,6 @@ fn repair_journals(directory: &Path) -> Result<Vec<Link>, StoreError> {
         .collect();
     journals.sort();
     let marker = SyncMarker::load(directory)?;
-    let mut links = Vec::new();
     for (index, (_, path)) in journals.iter().enumerate() {
         let file = File::open(path)?;
         sync_and_evict(&file)?;
@@ -132,9 +124,8 @@ fn repair_journals(directory: &Path) -> Result<Vec<Link>, StoreError> {
             file: BufReader::new(file),
             offset: 0,
             batch: Vec::new(),
-            link: None,
         };
-        reader.skip_valid_batches(&mut links)?;
+        reader.skip_valid_batches()?;
         let offset = reader.offset;
         let cause = if index + 1 < journals.len() {
             if reader.is_rest_unwritten()? {
@@ -158,7 +149,7 @@ fn repair_journals(directory: &Path) -> Result<Vec<Link>, StoreError> {
         let detail = format!("the journal at path={path:?} is damaged at offset={offset}: {cause}");
         return Err(StoreError::Corrupt { detail });
     }
-    Ok(links)
+    Ok(())
 }
 
 /// Whether a file has an entry of batch `seqno` or a later one. fjall syncs the journal before each
@@ -205,11 +196,10 @@ struct JournalReader {
     offset: usize,
     /// What has been read of the current batch.
     batch: Vec<u8>,
-    link: Option<Link>,
 }
 
 impl JournalReader {
-    fn skip_valid_batches(&mut self, links: &mut Vec<Link>) -> io::Result<()> {
+    fn skip_valid_batches(&mut self) -> io::Result<()> {
         let mut previous_seqno = None;
         loop {
             match self.read_batch() {
@@ -225,7 +215,6 @@ impl JournalReader {
             }
             self.offset += self.batch.len();
             self.batch.clear();
-            links.extend(self.link.take());
         }
     }
 
@@ -247,11 +236,7 @@ impl JournalReader {
             if self.read_integer(4)? != value_length {
                 return Ok(false);
             }
-            let (key, value) =
-                (self.read_bytes(key_length + value_length)?).split_at(key_length as usize);
-            if key == Link::KEY {
-                self.link = decode(value).ok();
-            }
+            self.read_bytes(key_length + value_length)?;
         }
         let checksum = xxh3_64(&self.batch[START_SIZE..]);
         if self.read_integer(1)? != END_TAG.into() {

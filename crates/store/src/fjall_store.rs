@@ -9,29 +9,30 @@ use fjall::config::{
     RestartIntervalPolicy,
 };
 use fjall::{
-    AbstractTree, CompressionType, Database, Guard, Keyspace, KeyspaceCreateOptions,
-    KvSeparationOptions, PersistMode, Readable,
+    AbstractTree, CompressionType, Database, Keyspace, KeyspaceCreateOptions, KvPair,
+    KvSeparationOptions, OwnedWriteBatch, PersistMode, Readable,
 };
 use shardnote_protocol::encoding::{decode, encode};
 
 use crate::absence_cache::AbsenceCache;
 use crate::background::BackgroundThreads;
 use crate::compaction::{Compactor, PacingFilterFactory, build_fallback_strategy, list_levels};
-use crate::continuity::{Link, Seqnos, is_continuous};
-use crate::file_checks::{check_and_read_links, classify_open_error};
+use crate::continuity::{LinkChain, end_chain, is_link_key};
+use crate::file_checks::{check_files, classify_open_error};
 use crate::ingestion::{ingest_aged_entries, ingest_entries};
 use crate::key_value::is_range_empty;
 use crate::sync_marker::SyncMarker;
 use crate::verified_files::VerifiedFiles;
 use crate::{
-    Durability, Entry, EntryIterator, KeyRange, ScanLimit, Store, StoreError, StoreReader, Table,
-    TableFile, WriteBatch,
+    Durability, Entry, EntryIterator, KeyRange, STATE_LABEL_KEY, ScanLimit, Store, StoreError,
+    StoreReader, Table, TableFile, WriteBatch,
 };
 
 /// The version of the table layout and of the keys that this crate defines.
 ///
-/// Version 2 adds sync markers, and version 3 holds no blocks. Opening an older store upgrades it.
-pub const FORMAT_VERSION: u32 = 3;
+/// Version 2 adds sync markers, version 3 holds no blocks, and version 4 has links in the state table.
+/// Opening an older store upgrades it.
+pub const FORMAT_VERSION: u32 = 4;
 
 const FORMAT_VERSION_KEY: &[u8] = b"store_format_version";
 const CACHE_BYTES: u64 = 64 << 20;
@@ -52,8 +53,8 @@ pub struct FjallStore {
     absence_cache: Arc<AbsenceCache>,
     /// Held during each write, so that no batch gets between a sync and its marker.
     sync_marker: Mutex<SyncMarker>,
-    /// Changes only under `sync_marker`.
-    link: Mutex<Link>,
+    /// Present while the state has a label. Changes only under `sync_marker`.
+    link_chain: Mutex<Option<LinkChain>>,
     database: Database,
     keyspaces: Vec<Keyspace>,
 }
@@ -69,7 +70,7 @@ impl FjallStore {
     }
 
     fn open_database(directory: &Path) -> Result<Self, StoreError> {
-        let journal_links = check_and_read_links(directory)?;
+        check_files(directory)?;
         let database = Database::builder(directory)
             .max_cached_files(Some(MAX_OPEN_FILE_COUNT))
             .with_compaction_filter_factories(Arc::new(|name| {
@@ -99,21 +100,20 @@ impl FjallStore {
             compactor: Arc::default(),
             absence_cache: Arc::default(),
             sync_marker: Mutex::new(SyncMarker::load_or_create(directory)?),
-            link: Mutex::default(),
+            link_chain: Mutex::default(),
             database,
             keyspaces,
         };
-        let [state, metadata] =
-            [Table::State, Table::Metadata].map(|table| &store.get_keyspace(table).tree);
-        let seqnos = Seqnos {
-            state_files: state.get_highest_persisted_seqno(),
-            state: state.get_highest_seqno(),
-            metadata: metadata.get_highest_seqno(),
-        };
+        // Without a journal, fjall would count from 0 again, and hide the entries of its files for a while.
+        let trees = store.keyspaces.iter().map(|keyspace| &keyspace.tree);
+        if let Some(seqno) = trees.filter_map(AbstractTree::get_highest_seqno).max() {
+            store.database.supervisor.seqno.fetch_max(seqno + 1);
+            store.database.supervisor.snapshot_tracker.publish(seqno);
+        }
         let mut verified_files = VerifiedFiles::load(directory);
         verified_files.verify_files(store.get_keyspace(Table::State), || true)?;
         store.upgrade_format_version()?;
-        store.check_continuity(&journal_links, &seqnos)?;
+        store.check_continuity()?;
         let (compactor, database) = (store.compactor.clone(), store.database.clone());
         let keyspace = store.get_keyspace(Table::State).clone();
         store
@@ -127,6 +127,12 @@ impl FjallStore {
     /// Returns the files of each level of the state table. The last level is the bottom.
     pub fn list_state_levels(&self) -> Vec<Vec<TableFile>> {
         list_levels(self.get_keyspace(Table::State))
+    }
+
+    /// For tests: writes the entries that `table` has only in memory and in the journal to a file.
+    pub fn flush_table(&self, table: Table) -> Result<(), StoreError> {
+        self.sync_journal(&*self.lock_writes()?)?;
+        Ok(self.get_keyspace(table).flush(true)?)
     }
 
     /// For benchmarks: loads about `entry_count` ascending nullifiers into an empty state table, in
@@ -173,17 +179,20 @@ impl FjallStore {
         }
     }
 
-    /// Removes the label of the state table if that has a hole.
-    fn check_continuity(&self, journal_links: &[Link], seqnos: &Seqnos) -> Result<(), StoreError> {
-        let link = (self.get(Table::Metadata, Link::KEY)?).and_then(|bytes| decode(&bytes).ok());
-        if is_continuous(journal_links, link, seqnos) {
-            return self
-                .update_link(|current| *current = link.unwrap_or_default())
-                .map(drop);
+    /// Removes the label of the state table unless that has exactly the links that the metadata names.
+    fn check_continuity(&self) -> Result<(), StoreError> {
+        if self.get(Table::Metadata, STATE_LABEL_KEY)?.is_none() {
+            return Ok(());
         }
-        let mut batch = WriteBatch::remove_state_label();
-        batch.put(Table::Metadata, Link::KEY, encode(&Link::default()));
-        self.write(batch, Durability::Synced)
+        let bytes = self.get(Table::Metadata, LinkChain::KEY)?;
+        if let Some(Ok(chain)) = bytes.map(|bytes| decode::<LinkChain>(&bytes))
+            && chain.matches_table(self.get_keyspace(Table::State))?
+        {
+            *self.lock_link_chain()? = Some(chain);
+            return Ok(());
+        }
+        tracing::warn!("the files of the state table do not belong to its label");
+        self.write(WriteBatch::remove_state_label(), Durability::Synced)
     }
 
     /// Precedes a change of the files of `table` that bypasses the journal. The change flushes the table,
@@ -196,11 +205,25 @@ impl FjallStore {
         self.write(batch, Durability::Synced)
     }
 
-    /// Returns the encoding of the updated link.
-    fn update_link(&self, update: impl FnOnce(&mut Link)) -> Result<Vec<u8>, StoreError> {
-        let mut link = self.link.lock().map_err(|_| StoreError::Poisoned)?;
-        update(&mut link);
-        Ok(encode(&*link))
+    /// Adds the next link to `batch`, which sets the label.
+    fn add_link(&self, batch: &mut OwnedWriteBatch, marker: &SyncMarker) -> Result<(), StoreError> {
+        let (mut current, state) = (self.lock_link_chain()?, self.get_keyspace(Table::State));
+        let mut chain = match current.take() {
+            Some(chain) => chain,
+            None => {
+                self.sync_journal(marker)?;
+                LinkChain::start(&self.database, state)?
+            }
+        };
+        chain.advance(batch, state);
+        let metadata = self.get_keyspace(Table::Metadata);
+        batch.insert(metadata, LinkChain::KEY, encode(&chain));
+        *current = Some(chain);
+        Ok(())
+    }
+
+    fn lock_link_chain(&self) -> Result<MutexGuard<'_, Option<LinkChain>>, StoreError> {
+        self.link_chain.lock().map_err(|_| StoreError::Poisoned)
     }
 
     fn lock_writes(&self) -> Result<MutexGuard<'_, SyncMarker>, StoreError> {
@@ -276,9 +299,16 @@ fn build_keyspace_options(table: Table) -> KeyspaceCreateOptions {
     }
 }
 
-fn read_entry(guard: Guard) -> Result<Entry, StoreError> {
-    let (key, value) = guard.into_inner()?;
-    Ok((key.to_vec(), value.to_vec()))
+/// Returns `None` for a link.
+fn read_entry(
+    table: Table,
+    entry: Result<KvPair, impl Into<StoreError>>,
+) -> Option<Result<Entry, StoreError>> {
+    match entry {
+        Ok((key, _)) if table == Table::State && is_link_key(&key) => None,
+        Ok((key, value)) => Some(Ok((key.to_vec(), value.to_vec()))),
+        Err(error) => Some(Err(error.into())),
+    }
 }
 
 impl StoreReader for FjallStore {
@@ -333,7 +363,7 @@ impl Store for FjallStore {
             };
         }
         let mut fjall_batch = self.database.batch().durability(Some(persist_mode));
-        let mut slot_indexes = Vec::new();
+        let (label_change, mut slot_indexes) = (batch.get_label_change(), Vec::new());
         for ((table, key), value) in batch.operations {
             if table == Table::State {
                 slot_indexes.push(AbsenceCache::get_slot_index(&key));
@@ -344,11 +374,14 @@ impl Store for FjallStore {
             }
         }
         let marker = self.lock_writes()?;
-        if !slot_indexes.is_empty() {
-            let seqno = self.database.supervisor.seqno.get();
-            let link =
-                self.update_link(|link| link.previous_batch = link.last_batch.replace(seqno))?;
-            fjall_batch.insert(self.get_keyspace(Table::Metadata), Link::KEY, link);
+        match label_change {
+            Some(true) => self.add_link(&mut fjall_batch, &marker)?,
+            Some(false) => {
+                *self.lock_link_chain()? = None;
+                let state = self.get_keyspace(Table::State);
+                end_chain(&mut fjall_batch, state, !slot_indexes.is_empty())?;
+            }
+            None => {}
         }
         self.absence_cache
             .track_write(slot_indexes, || fjall_batch.commit())?;
@@ -379,17 +412,7 @@ impl Store for FjallStore {
                 ingest_entries(&self.database, self.get_keyspace(table), entries)
             })?;
         self.threads.wake_threads();
-        let seqno = self
-            .get_keyspace(Table::State)
-            .tree
-            .get_highest_persisted_seqno();
-        let mut batch = WriteBatch::new();
-        batch.put(
-            Table::Metadata,
-            Link::KEY,
-            self.update_link(|link| link.ingested = seqno)?,
-        );
-        self.write(batch, Durability::Buffered)
+        Ok(())
     }
 
     fn clear_table(&self, table: Table) -> Result<(), StoreError> {
@@ -420,7 +443,7 @@ impl FjallSnapshot {
         &self,
         table: Table,
         range: KeyRange<'_>,
-    ) -> impl DoubleEndedIterator<Item = Guard> {
+    ) -> impl DoubleEndedIterator<Item = Result<Entry, StoreError>> {
         (!is_range_empty(range))
             .then(|| {
                 self.snapshot
@@ -428,6 +451,7 @@ impl FjallSnapshot {
             })
             .into_iter()
             .flatten()
+            .filter_map(move |guard| read_entry(table, guard.into_inner()))
     }
 }
 
@@ -449,7 +473,7 @@ impl StoreReader for FjallSnapshot {
         range: KeyRange<'_>,
         limit: ScanLimit,
     ) -> Result<Vec<Entry>, StoreError> {
-        limit.collect_entries(self.iterate_range(table, range).map(read_entry))
+        limit.collect_entries(self.iterate_range(table, range))
     }
 
     fn get_last_entry(
@@ -457,19 +481,14 @@ impl StoreReader for FjallSnapshot {
         table: Table,
         range: KeyRange<'_>,
     ) -> Result<Option<Entry>, StoreError> {
-        self.iterate_range(table, range)
-            .next_back()
-            .map(read_entry)
-            .transpose()
+        self.iterate_range(table, range).next_back().transpose()
     }
 
     fn iterate_table(&self, table: Table) -> EntryIterator {
         // fjall's own iterators keep their snapshot open.
         let entries = (self.keyspaces[table as usize].tree).iter(self.snapshot.seqno(), None);
-        Box::new(entries.map(|guard| {
-            let (key, value) = lsm_tree::Guard::into_inner(guard)?;
-            Ok((key.to_vec(), value.to_vec()))
-        }))
+        let entries = entries.map(lsm_tree::Guard::into_inner);
+        Box::new(entries.filter_map(move |entry| read_entry(table, entry)))
     }
 }
 

@@ -22,25 +22,34 @@ const UPPER_LEVEL_PERCENT: u64 = 80;
 const OVERFULL_LEVEL_PERCENT: u64 = 125;
 
 /// Adds `entries` to level 0 of `keyspace`, all or none.
-///
-/// This is the path of a flush, because fjall's own ingestion pins no filter or index until the
-/// next open, and a lookup in a large table is then hundreds of times slower.
 pub(crate) fn ingest_entries(
     database: &Database,
     keyspace: &Keyspace,
     entries: &mut dyn Iterator<Item = Entry>,
+) -> Result<(), StoreError> {
+    let values = check_key_order(entries).map(|entry| Ok((entry?, ValueType::Value)));
+    ingest_values(database, keyspace, values)
+}
+
+/// Adds `values`, whose keys ascend, to level 0 of `keyspace`, all or none.
+///
+/// This is the path of a flush, because fjall's own ingestion pins no filter or index until the
+/// next open, and a lookup in a large table is then hundreds of times slower.
+pub(crate) fn ingest_values(
+    database: &Database,
+    keyspace: &Keyspace,
+    values: impl Iterator<Item = Result<(Entry, ValueType), StoreError>>,
 ) -> Result<(), StoreError> {
     let seqno = database.supervisor.seqno.next();
     // Recovery skips a table's journal entries up to its highest sequence number in a file, so all
     // earlier ones must be in files. The flush syncs the journal too.
     keyspace.flush(true)?;
     let mut order_error = None;
-    let values = check_key_order(entries).map(|entry| {
-        let (key, value) = entry.map_err(|error| {
+    let values = values.map(|value| {
+        let ((key, value), value_type) = value.map_err(|error| {
             order_error = Some(error);
             lsm_tree::Error::Unrecoverable
         })?;
-        let value_type = ValueType::Value;
         Ok(InternalValue::from_components(
             key, value, seqno, value_type,
         ))

@@ -18,6 +18,7 @@ pub type KeyRange<'a> = (Bound<&'a [u8]>, Bound<&'a [u8]>);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Table {
     /// The replicated key-value state of the ledger: nullifiers, accounts and anchors.
+    /// Keys that start with 8 bytes `0xff` are reserved.
     State,
     /// Large values that are written once. Stores of versions 1 and 2 kept their blocks here.
     Blocks,

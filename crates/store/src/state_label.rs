@@ -1,8 +1,9 @@
 //! Rule STATE-1: lets the owner of a store trust the state table without reading it.
 //!
 //! The owner stores a *label* that names the table's contents, such as the digest of its head. Every
-//! change of the table that does not come with a new label removes it, and so does an open that finds a
-//! hole. A label is thus present only while the table is what its owner has last declared.
+//! change of the table that does not come with a new label removes it, and so does an open that finds
+//! files of another store or of another time.
+//! A label is thus present only while the table is what its owner has last declared.
 
 use crate::{Table, WriteBatch};
 
@@ -15,6 +16,12 @@ impl WriteBatch {
         let mut batch = Self::new();
         batch.delete(Table::Metadata, STATE_LABEL_KEY);
         batch
+    }
+
+    /// Returns true if the batch sets the label, false if it removes it, and otherwise `None`.
+    pub(crate) fn get_label_change(&self) -> Option<bool> {
+        let label = (self.operations).get(&(Table::Metadata, STATE_LABEL_KEY.to_vec()));
+        label.map(Option::is_some)
     }
 
     /// Makes the batch remove the label if it changes the state table and sets no new one.

@@ -216,12 +216,12 @@ fn a_cleared_table_stays_empty_after_reopening_and_its_files_are_deleted() {
     assert!(size < 1 << 20, "size={size}");
 }
 
-/// Older releases refuse version 3, so they cannot take a store without blocks for a damaged one.
+/// Older releases refuse version 4, so they cannot take a store with links or without blocks for a damaged one.
 #[test]
-fn fjall_store_writes_version_3_and_upgrades_versions_1_and_2() {
+fn fjall_store_writes_version_4_and_upgrades_versions_1_to_3() {
     let (directory, key) = (tempfile::tempdir().unwrap(), *b"store_format_version");
-    let expected_version = Ok(Some(3u32.to_be_bytes().to_vec()));
-    for old_version in [1u32, 2] {
+    let expected_version = Ok(Some(4u32.to_be_bytes().to_vec()));
+    for old_version in [1u32, 2, 3] {
         let store = FjallStore::open(directory.path()).unwrap();
         assert_eq!(store.get(Table::Metadata, &key), expected_version);
         let mut batch = WriteBatch::new();

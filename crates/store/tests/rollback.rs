@@ -1,7 +1,4 @@
 //! A store notices a rolled-back table and classifies a missing file.
-//!
-//! These tests also pin two assumptions about fjall: the sequence number of a batch is at least the
-//! counter's value before its commit, and flushes and compactions keep the numbers of entries.
 
 use std::{
     fs,

@@ -113,6 +113,7 @@ impl FinalizedChain {
                 let certificate = None;
                 let mut batch = WriteBatch::new();
                 let mut entries = list_checkpoint_entries(genesis, chain).peekable();
+                let has_checkpoint = entries.peek().is_some();
                 match entries.peek() {
                     // An interrupted start, or the benchmark, has loaded them.
                     Some((key, _)) if is_new_node && store.get(Table::State, key)?.is_some() => {}
@@ -121,7 +122,9 @@ impl FinalizedChain {
                     None => {}
                 }
                 // Otherwise the state table may hold entries that the metadata has lost.
-                let is_generated = is_new_node && store.get(Table::Metadata, HEAD_KEY)?.is_none();
+                let is_generated = has_checkpoint
+                    && is_new_node
+                    && store.get(Table::Metadata, HEAD_KEY)?.is_none();
                 if is_generated
                     || store
                         .get_last_entry(Table::State, (Unbounded, Unbounded))?
