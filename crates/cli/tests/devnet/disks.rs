@@ -207,7 +207,12 @@ impl Scenario {
         self.kill_nodes(&victims);
         let mut old_files = Vec::new();
         for directory in victims.iter().map(|node| self.get_store_path(node)) {
-            let paths = ["current", "v0"].map(|name| directory.join("keyspaces/1").join(name));
+            let directories =
+                ["keyspaces/1", "keyspaces/1/tables"].map(|name| directory.join(name));
+            let entries = directories
+                .iter()
+                .flat_map(|path| fs::read_dir(path).unwrap());
+            let paths = (entries.map(|entry| entry.unwrap().path())).filter(|path| path.is_file());
             old_files.extend(paths.map(|path| (fs::read(&path).unwrap(), path)));
             // As under load, fjall moves the nullifiers to a file and deletes their journal.
             let store = FjallStore::open(&directory).unwrap();
