@@ -39,3 +39,11 @@ A model that tried the wallet as a new user paid a reusable code twice, from a s
 unread by a double tap on Continue. The ledger cannot tell a retry from a second purchase, so the remedy is in the interface: earlier
 payments are listed, and an equal or pending one needs a tick. Moving Pay away from Continue was rejected, because positions differ
 between screen sizes and languages; the button instead ignores its first second. `web/tests/repetitions.spec.ts` covers both.
+
+## The vendor's wait
+
+The sale screens ran the wait for any payment: 8 slots, a new stream every 4 epochs, and a complete sync at its start. They now watch the one
+invoice on the screen, with 1 slot and no sync. `web/tests/sales.spec.ts` fails every sync of both phones, and the sale still completes.
+
+Only a sync sets an invoice's status to `expired`, so an expired one kept saying "Waiting for payment". The page now compares the expiry with the
+newest block's timestamp plus the time since it arrived. The device's clock alone would hide the code at once on a phone whose clock is ahead.

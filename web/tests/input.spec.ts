@@ -37,6 +37,8 @@ test("bad input gets a message that names the cause", async ({ devnet, openPhone
   for (const [code, message] of [
     [uri.slice(0, -1), "not a complete payment code"],
     [ownLink, "your own request"],
+    [`${uri} or ${ownLink}`, "several codes"],
+    [`Pay me: ${uri.slice(0, 60)} ${uri.slice(60)}`, "Your balance does not cover"],
     [uri, "Your balance does not cover"],
   ] as const) {
     await phone.showHome();

@@ -1,4 +1,3 @@
-import { readFile } from "node:fs/promises";
 import { setTimeout as sleep } from "node:timers/promises";
 import { expect } from "@playwright/test";
 import { test } from "./fixtures";
@@ -34,7 +33,10 @@ for (const isOperatorDown of [false, true]) {
     );
     await vendor.showHome();
     await vendor.tapControl("Pay");
-    await vendor.submitForm({ "Or paste a link or payment code": ` ${supplies.uri} ` }, "Continue");
+    await vendor.submitForm(
+      { "Or paste a link or payment code": `请付款${supplies.uri}, thanks!` },
+      "Continue",
+    );
     await vendor.tapControl("Pay 12.50");
     await vendor.expectHeading("Settled");
     await vendor.expectBalance("0.00");
@@ -43,15 +45,28 @@ for (const isOperatorDown of [false, true]) {
       .toMatchObject({ requests: [{ status: "paid" }] });
 
     await member.tapControl("Proof of payment");
-    const proof = await member.copySharedText("Share the proof");
+    const proof = await member.page.getByRole("textbox", { name: "Proof of payment" }).inputValue();
     expect(await devnet.runCommand("verify-disclosure --network net/network.toml", proof)).toMatchObject({
       amount: "12.50",
       memo: MARKUP_MEMO,
     });
 
+    await vendor.scanScreen(member);
+    await vendor.expectHeading("Paid to you");
+    await expect(vendor.page.getByRole("definition").first()).toHaveText(MARKUP_MEMO);
+    const proofLink = await member.copySharedText("Share the proof");
+    await member.page.goto(proofLink);
+    await member.expectHeading("Not paid to you");
+    await newPhone.tapControl("Check a proof");
+    await newPhone.submitForm({ "Or paste a link or proof": proof.slice(0, -1) }, "Continue");
+    await newPhone.expectAlert("This is not a complete proof.");
+    await newPhone.page.goto(proofLink);
+    await newPhone.expectHeading("Valid proof");
+    await newPhone.tapControl("Back");
+
     await member.expectBalance("1,237.49");
     await expect(member.history).toHaveText([
-      /<b>面条<\/b>.*−12.50Settled/,
+      /<b>面条<\/b>.*−12.51Settled/,
       /January wage.*\+1,250.00Settled/,
     ]);
     await newPhone.restoreWallet(
@@ -59,15 +74,6 @@ for (const isOperatorDown of [false, true]) {
     );
     await expect(newPhone.balance).toHaveText("1,237.49");
     await expect(newPhone.history).toHaveText(await member.history.allTextContents());
-
-    await newPhone.tapControl("Settings");
-    const [download] = await Promise.all([
-      newPhone.page.waitForEvent("download"),
-      newPhone.tapControl("Export history (CSV)"),
-    ]);
-    expect(await readFile(await download.path(), "utf8")).toMatch(
-      /,outgoing,private,12.50,0.01,settled,.*'=1\+1/,
-    );
 
     if (isOperatorDown) {
       expect(member.entryGatewayUrl).not.toBe(gatewayUrl);
@@ -138,9 +144,9 @@ test("a payment is made once despite a double tap, a reload, a second tab or a c
 
   await member.expectBalance("92.97");
   await expect(member.history).toHaveText([
-    /−4.00Settled/,
-    /−2.00Settled/,
-    /−1.00Settled/,
+    /−4.01Settled/,
+    /−2.01Settled/,
+    /−1.01Settled/,
     /\+100.00Settled/,
   ]);
   await vendor.expectBalance("7.00");
@@ -190,5 +196,5 @@ test("a payment that is refunded while the browser is closed is not made again",
   await member.tapControl("Pay 99.99");
   await member.expectHeading("Settled");
   await member.expectBalance("0.00");
-  await expect(member.history).toHaveText([/−99.98Settled/, /−30.00Refunded/, /\+100.00Settled/]);
+  await expect(member.history).toHaveText([/−99.99Settled/, /−0.01Refunded/, /\+100.00Settled/]);
 });

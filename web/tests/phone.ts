@@ -1,7 +1,14 @@
 import { execSync } from "node:child_process";
-import { mkdtemp, writeFile } from "node:fs/promises";
+import { mkdtemp, readFile, writeFile } from "node:fs/promises";
 import { join } from "node:path";
-import { type BrowserContext, chromium, expect, type Locator, type Page } from "@playwright/test";
+import {
+  type Browser,
+  type BrowserContext,
+  chromium,
+  expect,
+  type Locator,
+  type Page,
+} from "@playwright/test";
 import type { Devnet } from "./devnet";
 
 export const PASSPHRASE = "correct horse";
@@ -9,6 +16,10 @@ const ACTION_TIMEOUT_MS = 120_000;
 const CHROMIUM =
   process.env.CHROMIUM ??
   execSync("command -v chromium || command -v chromium-browser", { encoding: "utf8" }).trim();
+
+/** It is about noon in the phones' zone, so that no test passes midnight. The zone is never UTC. */
+export const UTC_OFFSET_HOURS = 12 - new Date().getUTCHours() || 1;
+export const TIME_ZONE = `Etc/GMT${UTC_OFFSET_HOURS > 0 ? "-" : "+"}${Math.abs(UTC_OFFSET_HOURS)}`;
 
 export interface PhoneOptions {
   flags?: string[];
@@ -72,6 +83,7 @@ export class Phone {
       deviceScaleFactor: 2,
       reducedMotion: "reduce",
       locale: "en-US",
+      timezoneId: TIME_ZONE,
     });
     this.context.setDefaultTimeout(ACTION_TIMEOUT_MS);
     this.context.on("weberror", (error) => this.problems.push(error.error().message));
@@ -141,6 +153,50 @@ export class Phone {
       "Continue",
     );
     await this.choosePassphrase();
+  }
+
+  async createFundedWallet(amount: string, shard?: number): Promise<void> {
+    await this.createWallet(shard);
+    await this.devnet.payWage(await this.createStandingRequest("Bakery"), amount, "Wage");
+    await this.expectBalance(`${amount}.00`);
+  }
+
+  /** Pays an invoice of the devnet's command-line wallet. */
+  async payEmployer(amount: string, total: string): Promise<void> {
+    const { uri } = await this.devnet.runCommand<{ uri: string }>(
+      "wallet --dir employer request --amount",
+      amount,
+    );
+    await this.page.goto(`${this.devnet.url}#/pay/${uri}`);
+    await this.tapControl(`Pay ${total}`);
+    await this.expectHeading("Settled");
+  }
+
+  /** Fails the first request of every later sync. */
+  async blockSyncs(): Promise<void> {
+    await this.context.route("**/GetManifest", (route) => route.abort());
+  }
+
+  async listProcesses(type: string): Promise<number[]> {
+    const session = await (this.context.browser() as Browser).newBrowserCDPSession();
+    const { processInfo } = await session.send("SystemInfo.getProcessInfo");
+    return processInfo.filter((info) => info.type === type).map((info) => info.id);
+  }
+
+  /** Stops the page and its workers during `action`, as a phone does with an application in the background. */
+  async runFrozen(action: () => Promise<unknown>): Promise<void> {
+    const pids = await this.listProcesses("renderer");
+    for (const pid of pids) process.kill(pid, "SIGSTOP");
+    try {
+      await action();
+    } finally {
+      for (const pid of pids) process.kill(pid, "SIGCONT");
+    }
+  }
+
+  async downloadFile(buttonName: string): Promise<string> {
+    const [download] = await Promise.all([this.page.waitForEvent("download"), this.tapControl(buttonName)]);
+    return readFile(await download.path(), "utf8");
   }
 
   async restoreWallet(phrase: string): Promise<void> {

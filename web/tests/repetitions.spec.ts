@@ -38,7 +38,7 @@ test("a second tap, a reload and a second tab repeat no payment", async ({ devne
   await member.page.goto(formUrl);
   await member.unlockWallet();
   const earlierPayments = member.page.getByRole("region", { name: "You have already paid this code" });
-  await expect(earlierPayments.getByRole("listitem")).toHaveText([/−7.00Settled/]);
+  await expect(earlierPayments.getByRole("listitem")).toHaveText([/−7.01Settled/]);
   await member.submitForm({ Amount: "7" }, "Continue");
   await member.tapControl("Pay 7.01");
   await member.expectHeading("Confirm payment");

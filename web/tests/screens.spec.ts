@@ -48,7 +48,8 @@ test("every screen fits 320 px and is accessible, in both languages and color sc
   await checkScreen(member.page, "words");
   await member.tapControl("Back");
   await Promise.all([member.createWallet(), vendor.createWallet()]);
-  await devnet.payWage(await member.createStandingRequest("Bakery"), "1250", "January wage");
+  const wageCode = await member.createStandingRequest("Bakery");
+  await devnet.payWage(wageCode, "1250", "January wage");
   await vendor.createInvoice("12.50", "Beef noodles");
   await checkScreen(vendor.page, "invoice");
   await member.expectBalance("1,250.00");
@@ -75,7 +76,8 @@ test("every screen fits 320 px and is accessible, in both languages and color sc
       "scan",
       "sell",
       "payers",
-      "payer/Bakery",
+      `payer/${wageCode.slice(-6)}`,
+      "check",
       "passphrase",
       "remove",
       "settings",

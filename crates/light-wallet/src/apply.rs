@@ -17,6 +17,7 @@ use crate::{
     head::{Head, HeadMemo, NullifierPrefix, derive_head_diversifier, get_nullifier_prefix},
     hit::{BatchLocation, Hit},
     keys::KeyId,
+    payers::apply_name_records,
     state::{LightState, record_hit},
 };
 
@@ -135,6 +136,7 @@ fn apply_head(store: &Store, hit: &Hit, opened: &OpenedNote) -> Result<()> {
         .chain([opened.note.value])
         .fold(account.genesis.fee.0, u64::saturating_add);
     spend_inputs(store, state.head, &memo, input_total, hit)?;
+    apply_name_records(store, &memo.read_names())?;
     for (payment, sent) in payments {
         // Tables do not hold a batch's index, so its block height identifies it.
         let undecided = sent.map(|(output_index, sent)| {

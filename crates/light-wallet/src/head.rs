@@ -24,6 +24,12 @@ pub(crate) const MAX_LISTED_NOTE_COUNT: usize = Shape::Sweep.input_count() - 1;
 /// The first bytes of a nullifier. Without the viewing key, no payer can aim for a collision.
 pub(crate) type NullifierPrefix = [u8; 8];
 
+/// Rule HEAD-8: the bytes of a memo that hold payers' names. They fit the longest one.
+pub(crate) type NameRecords = [u8; 53];
+
+const PAYROLL_RECORD_FLAG: u8 = 1;
+const NAME_RECORDS_FLAG: u8 = 2;
+
 /// The newest head that a device knows.
 #[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Head {
@@ -38,8 +44,10 @@ pub(crate) struct HeadMemo {
     /// The index of the head among the outputs of its transaction.
     pub output_index: u8,
     pub output_count: u8,
-    /// Nonzero if a payroll's record takes the place of all prefixes but the first.
+    /// Nonzero if a payroll's record or names take the place of all prefixes but the first.
     record_flag: u8,
+    /// The end of the names.
+    name_suffix: [u8; 5],
 }
 
 pub(crate) fn get_nullifier_prefix(nullifier: Nullifier) -> NullifierPrefix {
@@ -115,6 +123,25 @@ impl HeadMemo {
         memo
     }
 
+    /// Adds `records`, unless the memo lists more than one note.
+    pub fn insert_names(&mut self, records: &NameRecords) {
+        if self.list_spent_prefixes().count() <= 1 {
+            let (start, suffix) = records.split_at(RECORD_MEMO_RANGE.len());
+            self.spent_prefixes.as_flattened_mut()[RECORD_MEMO_RANGE].copy_from_slice(start);
+            self.name_suffix.copy_from_slice(suffix);
+            self.record_flag = NAME_RECORDS_FLAG;
+        }
+    }
+
+    /// Returns the bytes of [`Self::insert_names`], or none.
+    pub fn read_names(&self) -> Vec<u8> {
+        let start = &self.spent_prefixes.as_flattened()[RECORD_MEMO_RANGE];
+        match self.record_flag {
+            NAME_RECORDS_FLAG => [start, &self.name_suffix].concat(),
+            _ => Vec::new(),
+        }
+    }
+
     pub fn list_spent_prefixes(&self) -> impl Iterator<Item = NullifierPrefix> {
         let prefix_count = match self.record_flag {
             0 => MAX_LISTED_NOTE_COUNT,
@@ -129,13 +156,13 @@ impl HeadMemo {
     /// `record_memo` is that of a payroll's change, whose record the result keeps.
     pub fn to_memo(&self, record_memo: Option<&Memo>) -> Memo {
         let mut bytes = [0; 64];
-        let record_flag = record_memo.is_some().into();
+        let record_flag = record_memo.map_or(self.record_flag, |_| PAYROLL_RECORD_FLAG);
         (Self {
             record_flag,
             ..*self
         }
         .serialize(&mut bytes.as_mut_slice()))
-        .expect("59 bytes fit a memo");
+        .expect("64 bytes fit a memo");
         if let Some(record_memo) = record_memo {
             let record = &mut bytes[RECORD_MEMO_RANGE];
             assert!(

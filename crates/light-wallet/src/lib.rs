@@ -4,7 +4,7 @@
 //! | Modules | Job |
 //! |---|---|
 //! | `keys`, `head`, `search`, `rounds`, `funding`, `till` | The rules, as pure functions |
-//! | `state`, `apply`, `issue`, `plan` | The rules over the store, within one transaction |
+//! | `state`, `apply`, `issue`, `plan`, `payers` | The rules over the store, within one transaction |
 //! | `operators`, `checkpoint` | Failover, timers and verified checkpoints |
 //! | `tables`, `blocks`, `epochs` | The sources of hits: queries, the tail and a scan |
 //! | `sync`, `wait`, `follow` | A complete sync, a wait for income, and an own payment |
@@ -22,6 +22,7 @@ mod hit;
 mod issue;
 mod keys;
 mod operators;
+mod payers;
 mod payroll;
 mod plan;
 mod recovery;
@@ -38,5 +39,6 @@ pub use self::{
     disclosure::verify_request_tag,
     issue::issue_default_request,
     operators::check_operator_count,
+    payers::{Payer, PayerDirectory, select_name_inputs},
     state::{ReadMethod, initialize_store},
 };

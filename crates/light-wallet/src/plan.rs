@@ -22,6 +22,7 @@ use shardnote_wallet_core::{
 use crate::{
     funding::{FundingStep, Funds, Requirement},
     head::{Head, HeadMemo, MAX_LISTED_NOTE_COUNT, derive_first_head_input, derive_head_address},
+    payers::encode_unsaved_names,
     state::{LightState, read_next_head_tag},
 };
 
@@ -239,6 +240,7 @@ fn reserve_transaction(
         anchor: cursor.block_time(),
         change_total,
     })?;
+    let names = encode_unsaved_names(store)?.filter(|_| record.is_none());
     let build = move |genesis: &Genesis, key: &SpendingKey| {
         let rng = &mut rand::rng();
         let mut arranged = plan.arrange(genesis, key.viewing_key(), InputOrder::KeepFirst, rng)?;
@@ -247,7 +249,10 @@ fn reserve_transaction(
             .iter()
             .position(|output| output.role == OutputRole::Change);
         let head_index = head_index.expect("the plan has a head");
-        let memo = HeadMemo::new(&notes, head_index, outputs.len());
+        let mut memo = HeadMemo::new(&notes, head_index, outputs.len());
+        if let Some(names) = &names {
+            memo.insert_names(names);
+        }
         arranged.set_memo(head_index, memo.to_memo(record_memo.as_ref()));
         arranged.encrypt(genesis, key, rng)
     };

@@ -18,7 +18,7 @@ use crate::{
 };
 
 /// The day of a used index that extends the lookups, but never the indexes that may be issued.
-const MAX_USED_DAY: u64 = u32::MAX as u64;
+pub(crate) const MAX_USED_DAY: u64 = u32::MAX as u64;
 
 /// Where a device finds the minted batches.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

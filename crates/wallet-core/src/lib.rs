@@ -47,7 +47,7 @@ pub mod revision;
 pub mod scan;
 pub mod setup;
 mod spend;
-mod spreadsheet;
+pub mod spreadsheet;
 mod statement;
 pub mod status;
 pub mod storage;

@@ -4,7 +4,7 @@
 const BYTE_ORDER_MARK: &str = "\u{feff}";
 
 /// Returns the CSV of `rows`, whose text cells have passed through [`escape_text`].
-pub(crate) fn format_csv<const N: usize>(
+pub fn format_csv<const N: usize>(
     header: [&str; N],
     rows: impl IntoIterator<Item = [String; N]>,
 ) -> Vec<u8> {
@@ -21,7 +21,7 @@ pub(crate) fn format_csv<const N: usize>(
 
 /// Puts an apostrophe before text that could be a formula, a number or a date. A spreadsheet that
 /// expects semicolons starts a cell after each one, so the same holds there.
-pub(crate) fn escape_text(text: &str) -> String {
+pub fn escape_text(text: &str) -> String {
     let fields = text.split(';').map(|field| {
         let is_plain = (field.trim_start().chars().next()).is_none_or(char::is_alphabetic);
         format!("{}{field}", if is_plain { "" } else { "'" })

@@ -26,6 +26,14 @@ impl Failure {
             number,
         }
     }
+
+    /// Converts the error of a proof's text form.
+    pub fn from_proof_error(error: AddressError) -> Self {
+        match error {
+            AddressError::WrongNetwork { .. } => error.into(),
+            _ => Self::new("invalid_proof", None, error),
+        }
+    }
 }
 
 /// Returns the JSON form of `value` as an object.

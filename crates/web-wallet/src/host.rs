@@ -17,6 +17,10 @@ extern "C" {
     #[wasm_bindgen(method, js_name = reportChange)]
     pub fn report_change(this: &Host);
 
+    /// Reports that an order has its result.
+    #[wasm_bindgen(method, js_name = reportOrderEnd)]
+    pub fn report_order_end(this: &Host);
+
     #[wasm_bindgen(method, js_name = reportSyncProgress)]
     pub fn report_sync_progress(this: &Host, fraction: f64);
 

@@ -1,27 +1,32 @@
-import { formatAmount, formatTime, messages } from "../language";
+import { formatAmount, formatChange, formatEntryType, formatPayer, formatTime, messages } from "../language";
 import { formatRoute } from "../router";
 import type { Entry } from "../wallet/types";
 import { Icon } from "./icon";
 
+export function formatEntryRoute({ sequence, id }: Entry): string {
+  return formatRoute("payment", `${sequence ?? ""}:${id}`);
+}
+
+/** Shows what the entry adds to the balance, its fee included. */
 export function EntryRow({ entry }: { entry: Entry }) {
-  const { direction, status } = entry;
-  const amount = formatAmount(direction === "internal" ? entry.fee : entry.amount);
+  const { direction, status, payer, memo } = entry;
+  const title = [payer && formatPayer(payer), memo].filter(Boolean).join(" · ") || formatEntryType(entry);
   return (
     <li>
       <a
-        class={`row entry ${direction} ${status}`}
-        href={formatRoute("payment", `${entry.sequence ?? ""}:${entry.id}`)}
+        class={`row entry ${direction} ${entry.isRepeated ? "repeated" : status}`}
+        href={formatEntryRoute(entry)}
       >
         <span class="badge">
           <Icon name={direction === "internal" ? "refresh" : direction} />
         </span>
         <span class="description">
-          <bdi>{entry.memo || entry.requestName || messages.value.directions[direction]}</bdi>
+          <bdi>{title}</bdi>
           <small>{formatTime(entry.timestampMs)}</small>
         </span>
         <span class="value">
-          <b>{direction === "incoming" ? `+${amount}` : `−${amount}`}</b>
-          <small>{messages.value.statuses[status]}</small>
+          <b>{status === "failed" ? formatAmount(entry.amount) : formatChange(entry.change)}</b>
+          <small>{entry.isRepeated ? messages.value.paidAgain : messages.value.statuses[status]}</small>
         </span>
       </a>
     </li>

@@ -9,6 +9,7 @@ const PATHS = {
   refund: "M9 5L4 10l5 5M4 10h11a5 5 0 010 10h-3",
   scan: "M4 8V4h4M16 4h4v4M20 16v4h-4M8 20H4v-4M4 12h16",
   settings: "M4 7h16M4 17h16M9 4v6M15 14v6",
+  warning: "M12 5v9M12 18.5v.5",
 };
 
 export type IconName = keyof typeof PATHS;

@@ -3,20 +3,23 @@ import { useMemo } from "preact/hooks";
 import { encodeQR } from "qr";
 import { formatAddress, messages } from "../language";
 import { wallet } from "../wallet/client";
-import type { RequestEntry } from "../wallet/types";
 import { FailureNotice, useAction, useLoad } from "./form";
 
-export function RequestQrCode({ request: { uri, linkable } }: { request: RequestEntry }) {
-  // Upper case fits the alphanumeric mode, which makes the code smaller.
-  const svg = useMemo(() => encodeQR(uri.toUpperCase(), "svg", { ecc: "low", border: 4 }), [uri]);
+export function QrCode({ text, label }: { text: string; label: string }) {
+  const svg = useMemo(() => encodeQR(text, "svg", { ecc: "low", border: 4 }), [text]);
+  return <img class="qr-code" src={`data:image/svg+xml,${encodeURIComponent(svg)}`} alt={label} />;
+}
+
+export function RequestQrCode({
+  request: { uri, linkable },
+}: {
+  request: { uri: string; linkable: boolean };
+}) {
   const { value: terms } = useLoad(() => wallet.parsePayee(uri));
   return (
     <>
-      <img
-        class="qr-code"
-        src={`data:image/svg+xml,${encodeURIComponent(svg)}`}
-        alt={messages.value.qrCode}
-      />
+      {/* Upper case fits the alphanumeric mode, which makes the code smaller. */}
+      <QrCode text={uri.toUpperCase()} label={messages.value.qrCode} />
       <small class="centered">{formatAddress(terms?.address ?? "")}</small>
       {linkable && <p class="notice">{messages.value.linkableWarning}</p>}
     </>

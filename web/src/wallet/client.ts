@@ -2,6 +2,7 @@
 
 import { signal } from "@preact/signals";
 import { proxy, wrap } from "comlink";
+import { deleteRecords } from "./records";
 import { convertToFailure, type Failure, type WalletState } from "./types";
 import type { WalletWorker } from "./worker";
 
@@ -12,6 +13,10 @@ const NETWORK_FILE_TIMEOUT_MS = 30_000;
 const worker = new Worker(new URL("./worker.ts", import.meta.url), { type: "module" });
 export const wallet = wrap<WalletWorker>(worker);
 export const walletState = signal<WalletState>({});
+export const isOnline = signal(navigator.onLine);
+export const isVisible = signal(!document.hidden);
+/** Announces that a tab has removed the wallet. */
+const removalChannel = new BroadcastChannel("wallet-removal");
 let hiddenAtMs = Date.now();
 
 function updateState(update: WalletState): void {
@@ -25,6 +30,11 @@ export function reportFatalError(error: unknown): void {
 
 export function lockWallet(): void {
   location.reload();
+}
+
+export async function deleteWallet(): Promise<void> {
+  await deleteRecords();
+  removalChannel.postMessage(null);
 }
 
 export async function fetchNetworkFile(): Promise<string> {
@@ -43,9 +53,19 @@ export async function fetchNetworkFile(): Promise<string> {
 worker.onerror = (event) => reportFatalError(event.message ?? "the wallet's worker failed to load");
 // The service worker starts after the wallet's module has loaded, so that their downloads do not compete.
 wallet.connect(proxy(updateState)).then(() => navigator.serviceWorker?.register("sw.js"), reportFatalError);
-addEventListener("online", () => wallet.requestSync());
+removalChannel.onmessage = () => {
+  history.replaceState(null, "", location.pathname);
+  lockWallet();
+};
+for (const eventName of ["online", "offline"]) {
+  addEventListener(eventName, () => {
+    isOnline.value = navigator.onLine;
+    void wallet.requestSync();
+  });
+}
 document.addEventListener("visibilitychange", () => {
   if (document.hidden) hiddenAtMs = Date.now();
   else if (walletState.value.overview && Date.now() - hiddenAtMs > AUTO_LOCK_MS) return lockWallet();
+  isVisible.value = !document.hidden;
   void wallet.setVisible(!document.hidden);
 });

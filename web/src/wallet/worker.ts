@@ -1,18 +1,28 @@
 /** The worker that holds the keys. The page locks the wallet by terminating it. */
 
 import { expose, wrap } from "comlink";
-import initializeModule, { WalletDraft, WebWallet } from "../../generated/shardnote_web_wallet.js";
+import initializeModule, {
+  checkProof,
+  formatStatement,
+  WalletDraft,
+  WebWallet,
+} from "../../generated/shardnote_web_wallet.js";
 import moduleUrl from "../../generated/shardnote_web_wallet_bg.wasm?url";
 import { Prover } from "../prover";
+import { InvoiceWatch } from "./invoice-watch";
 import type { KeyWorker } from "./key-worker";
 import { claimRecords, OWNER_CHANNEL_NAME, readHeader, writeRecords } from "./records";
 import { SyncSchedule } from "./sync-schedule";
 import {
+  type CheckedPayment,
   convertToFailure,
   type Entry,
   type Failure,
+  type Invoice,
+  type Overview,
   type PayeeTerms,
-  type RequestEntry,
+  type Payer,
+  type StatementLine,
   type WalletState,
 } from "./types";
 
@@ -25,6 +35,8 @@ let report: (state: WalletState) => void;
 let draft: WalletDraft;
 let wallet: WebWallet;
 let schedule: SyncSchedule | undefined;
+let watch: InvoiceWatch;
+let blockTimeMs: number | undefined;
 let invoiceId: string | undefined;
 let historySize = HISTORY_PAGE_SIZE;
 let isUpdateScheduled = false;
@@ -34,6 +46,7 @@ let isKeyRequested = false;
 const host = {
   writeRecords: (records: Map<number, Uint8Array>) => writeRecords(records).catch(stopWallet),
   reportChange: scheduleUpdate,
+  reportOrderEnd: () => schedule?.requestSync(),
   reportSyncProgress: (syncFraction: number) => report({ syncFraction }),
   reportKeyProgress: (fraction: number) => report({ keyFraction: fraction < 1 ? fraction : undefined }),
 };
@@ -53,11 +66,13 @@ function scheduleUpdate(): void {
 }
 
 async function publishState(): Promise<void> {
-  const [overview, invoice] = await Promise.all([
+  const [overview, invoice]: [Overview, Invoice | undefined] = await Promise.all([
     wallet.readOverview(historySize, new Date().setHours(0, 0, 0, 0)),
-    invoiceId && wallet.getRequest(invoiceId),
+    invoiceId && wallet.getInvoice(invoiceId),
   ]);
-  report({ overview, invoice });
+  const isBlockNew = overview.blockTimeMs > (blockTimeMs ?? overview.blockTimeMs);
+  blockTimeMs = overview.blockTimeMs;
+  report({ overview, invoice, ...(isBlockNew && { clockOffsetMs: blockTimeMs - Date.now() }) });
 }
 
 async function deriveKey(passphrase: string, header?: Uint8Array): Promise<Uint8Array> {
@@ -87,7 +102,9 @@ async function startWallet(openedWallet: WebWallet): Promise<void> {
   ownerChannel.postMessage(null);
   ownerChannel.onmessage = () => stopWallet({ code: "other_tab" });
   schedule = new SyncSchedule(wallet, (state) => report(state), preloadProvingKey);
+  watch = new InvoiceWatch(wallet);
   await publishState();
+  preloadProvingKey();
   void schedule.runForever();
 }
 
@@ -130,9 +147,23 @@ const api = {
   },
 
   /** Includes the invoice `id` in every later state. */
-  async watchInvoice(id: string): Promise<void> {
-    report({ invoice: await wallet.getRequest(id) });
+  async selectInvoice(id: string): Promise<void> {
+    report({ invoice: await wallet.getInvoice(id) });
     invoiceId = id;
+  },
+
+  /** Fails unless `text` is a proof, whose check may still fail, or a valid request or address. */
+  classifyCode(text: string): "payee" | "proof" {
+    if (text.startsWith("snproof1")) return "proof";
+    if (!schedule) throw { code: "invalid_proof" } satisfies Failure;
+    wallet.parsePayee(text);
+    return "payee";
+  },
+
+  /** Uses the open wallet, unless `networkText` is given. */
+  async checkProof(text: string, networkText?: string): Promise<CheckedPayment> {
+    await initialization;
+    return networkText === undefined ? wallet.checkProof(text) : checkProof(networkText, text);
   },
 
   async confirmPayment(id: string): Promise<void> {
@@ -147,19 +178,22 @@ const api = {
 
   requestSync: () => schedule?.requestSync(),
   setVisible: (isVisible: boolean) => schedule?.setVisible(isVisible),
-  setSelling: (isSelling: boolean) => schedule?.setSelling(isSelling),
+  watchInvoice: (id: string | undefined) => watch.selectInvoice(id),
   parsePayee: (text: string): PayeeTerms => wallet.parsePayee(text),
   reviewPayment: (payee: string, amount: string, memo: string): Promise<Entry> =>
     wallet.reviewPayment(payee, amount, memo),
   cancelReview: () => wallet.cancelReview(),
   dismissOrder: (id: string) => wallet.dismissOrder(id),
-  createInvoice: (amount: string, memo: string, lifetimeSeconds: number): Promise<RequestEntry> =>
+  createInvoice: (amount: string, memo: string, lifetimeSeconds: number): Promise<Invoice> =>
     wallet.createInvoice(amount, memo, lifetimeSeconds),
-  createStandingRequest: (name: string): Promise<RequestEntry> => wallet.createStandingRequest(name),
-  getRequest: (id: string): Promise<RequestEntry> => wallet.getRequest(id),
-  listStandingNames: () => wallet.listStandingNames(),
+  listUnpaidInvoices: (): Promise<Invoice[]> => wallet.listUnpaidInvoices(),
+  listPayers: (): Promise<Payer[]> => wallet.listPayers(),
+  addPayer: (name: string) => wallet.addPayer(name),
+  namePayer: (uri: string, name: string) => wallet.namePayer(uri, name),
+  savePayerNames: () => wallet.savePayerNames(),
   disclosePayment: (id: string, partIndex: number) => wallet.disclosePayment(id, partIndex),
-  exportHistory: () => wallet.exportHistory() as Promise<Uint8Array<ArrayBuffer>>,
+  listStatement: (): Promise<StatementLine[]> => wallet.listStatement(),
+  formatStatement: (cells: string[]) => formatStatement(cells) as Uint8Array<ArrayBuffer>,
 };
 
 export type WalletWorker = typeof api;

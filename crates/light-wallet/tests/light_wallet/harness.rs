@@ -32,6 +32,7 @@ use shardnote_wallet_core::{
     KeyDerivation, Operation, PaymentOptions, PaymentRequest, PaymentStatus, RequestEntry,
     RequestTerms, WaitTarget, Wallet,
     backend::Backend,
+    context::Context,
     error::Result,
     generate_payment_id,
     platform::{BlockingTask, Clock, Connector, Executor, Platform, Prover},
@@ -83,6 +84,7 @@ struct Host(Arc<World>);
 /// One process with an open wallet.
 pub struct Device {
     pub world: Arc<World>,
+    pub context: Context,
     wallet: Wallet,
     storage: Arc<MemoryStorage>,
     mnemonic: Mnemonic,
@@ -501,9 +503,11 @@ impl World {
             true => Arc::new(LightBackend::new(&mut unlocked, None)),
             false => Arc::new(ScanBackend::new(unlocked.context.clone(), None)),
         };
+        let context = unlocked.context.clone();
         let wallet = Wallet::new(unlocked, backend, Arc::new(Host(Arc::clone(self))));
         Device {
             world: Arc::clone(self),
+            context,
             wallet,
             storage,
             mnemonic,

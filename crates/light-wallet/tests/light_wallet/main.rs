@@ -18,6 +18,7 @@ mod observer;
 mod operators;
 mod oracle;
 mod orders;
+mod payers;
 mod privacy;
 mod properties;
 mod receiving;

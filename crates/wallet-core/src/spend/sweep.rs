@@ -103,6 +103,18 @@ impl Sweeper<'_> {
         }
     }
 
+    /// Merges the notes `inputs`, with the head in a light wallet, in one transaction, unless another
+    /// transaction has taken one.
+    pub async fn merge_notes(
+        &self,
+        inputs: Vec<Nullifier>,
+        options: &PaymentOptions,
+    ) -> Result<()> {
+        self.0.get_spending_key()?;
+        finish_pending_transactions(self.0, options).await?;
+        run_sweeps(self.0, vec![inputs], options).await.map(drop)
+    }
+
     /// Keeps the number of notes at `max_note_count` or below; 0 never sweeps. `None` is the wallet's
     /// default. It passes each error to `on_error` and tries again later.
     ///

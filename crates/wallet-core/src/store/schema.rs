@@ -55,6 +55,7 @@ const MIGRATIONS: &[Migration] = &[
         sql.run_script(include_str!("schema_conflict.sql"))?;
         sql.run_script(include_str!("schema_fees.sql"))?;
         sql.run_script(include_str!("schema_revisions.sql"))?;
+        sql.run_script(include_str!("schema_payers.sql"))?;
         Ok(())
     },
 ];

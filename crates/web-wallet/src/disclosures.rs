@@ -1,0 +1,53 @@
+//! The calls that make and check proofs of payment.
+
+use serde_json::json;
+use shardnote_protocol::{address::TextForm, network::Network};
+use shardnote_wallet_core::{Disclosure, Payee, WalletError, account::Account};
+use wasm_bindgen::prelude::*;
+
+use crate::{
+    error::{Failure, Result, convert_to_js},
+    platform::create_platform,
+    wallet::WebWallet,
+};
+
+/// `account` is that of the member who checks, if a wallet is open.
+async fn verify_proof(network: &Network, account: Option<&Account>, text: &str) -> Result<JsValue> {
+    let network_id = network.genesis.id();
+    let disclosure = Disclosure::from_text(text, network_id).map_err(Failure::from_proof_error)?;
+    let payment = disclosure.verify(network, create_platform()).await?;
+    let address = disclosure.address;
+    Ok(convert_to_js(&json!({
+        "amount": payment.amount,
+        "memo": payment.memo,
+        "timestampMs": payment.timestamp_ms,
+        "isOwn": account.map(|account| account.derive_address(address.diversifier) == address),
+        "payee": Payee::Private(address).to_text(network_id, true),
+    })))
+}
+
+/// Checks a proof without a wallet.
+#[wasm_bindgen(js_name = checkProof)]
+pub async fn check_proof(network_text: &str, text: &str) -> Result<JsValue> {
+    let network = Network::from_toml(network_text).map_err(WalletError::from)?;
+    verify_proof(&network, None, text).await
+}
+
+#[wasm_bindgen]
+impl WebWallet {
+    /// Returns the text that [`check_proof`] and `shardnote verify-disclosure` check.
+    #[wasm_bindgen(js_name = disclosePayment)]
+    pub async fn disclose_payment(&self, id: &str, part_index: u32) -> Result<String> {
+        let disclosure = self
+            .wallet
+            .disclose_payment(&id.parse()?, Some(part_index))
+            .await?;
+        Ok(disclosure.to_text(self.wallet.genesis().id()))
+    }
+
+    /// Like [`check_proof`], and also tells whether this wallet is the payee.
+    #[wasm_bindgen(js_name = checkProof)]
+    pub async fn check_proof(&self, text: &str) -> Result<JsValue> {
+        verify_proof(&self.network, Some(&self.context.account), text).await
+    }
+}

@@ -1,0 +1,160 @@
+//! One line of the history. `web/src/wallet/types.ts` declares the same fields.
+
+use serde::{Serialize, Serializer};
+use shardnote_light_wallet::PayerDirectory;
+use shardnote_protocol::amount::Amount;
+use shardnote_wallet_core::{
+    Direction, HistoryQuery, Payee, Payment, PaymentKind, PaymentStatus, error::Result,
+    store::Store,
+};
+
+use crate::{orders::Order, requests::PayerEntry};
+
+/// A number of minor units that may be negative. Its JSON form is a decimal string.
+#[derive(Clone, Copy)]
+pub struct SignedAmount(pub i128);
+
+impl Serialize for SignedAmount {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let sign = if self.0 < 0 { "-" } else { "" };
+        let magnitude = Amount(self.0.unsigned_abs().try_into().unwrap_or(u64::MAX));
+        serializer.collect_str(&format_args!("{sign}{magnitude}"))
+    }
+}
+
+/// A payment of the history, or an order that has none yet.
+#[derive(Serialize)]
+#[serde(rename_all = "camelCase")]
+pub struct Entry {
+    id: String,
+    part_index: u32,
+    /// `None` for an order.
+    pub sequence: Option<u64>,
+    direction: Direction,
+    status: PaymentStatus,
+    /// It is 0 for an internal payment, whose money stays in the wallet.
+    pub amount: Amount,
+    fee: Amount,
+    total: Amount,
+    /// What the entry adds to the balance.
+    pub change: SignedAmount,
+    memo: String,
+    payee: Option<String>,
+    /// The standing request that an incoming payment pays.
+    payer: Option<PayerEntry>,
+    /// Whether an incoming payment pays an invoice of any device.
+    pub is_sale: bool,
+    /// Whether an earlier payment has paid that invoice.
+    is_repeated: bool,
+    pub timestamp_ms: u64,
+    is_disclosable: bool,
+    error_code: Option<String>,
+}
+
+/// Converts the payments of one snapshot of the store.
+pub struct EntryReader<'a> {
+    store: &'a Store<'a>,
+    pub payers: PayerDirectory<'a>,
+}
+
+fn compute_change(payment: &Payment) -> i128 {
+    let (amount, fee) = (i128::from(payment.amount), i128::from(payment.fee));
+    match (payment.direction, payment.status) {
+        (_, PaymentStatus::Failed) => 0,
+        (Direction::Incoming, _) => amount,
+        (Direction::Internal, _) | (_, PaymentStatus::Refunded) => -fee,
+        (Direction::Outgoing, _) => -amount - fee,
+    }
+}
+
+impl<'a> EntryReader<'a> {
+    pub fn new(store: &'a Store<'a>) -> Result<Self> {
+        Ok(Self {
+            store,
+            payers: PayerDirectory::read(store)?,
+        })
+    }
+
+    /// Returns the entries after `after_sequence`, oldest first, in the same order on every device.
+    pub fn list_entries(&self, after_sequence: u64) -> Result<Vec<Entry>> {
+        let mut entries = Vec::new();
+        for (sequence, payment, _) in self.store.list_history(HistoryQuery {
+            after_sequence,
+            ..HistoryQuery::default()
+        })? {
+            let address = (payment.address()).filter(|_| payment.direction == Direction::Incoming);
+            let payer = address.and_then(|address| self.payers.find_payer(address));
+            let invoice_payments = match address.filter(|_| payer.is_none()) {
+                Some(address) => self
+                    .store
+                    .list_live_payments(address, Direction::Incoming)?,
+                None => Vec::new(),
+            };
+            let get_rank = |payment: &Payment| (payment.timestamp_ms, *payment.id.as_bytes());
+            entries.push(Entry {
+                sequence: Some(sequence),
+                payer: payer
+                    .map(|payer| PayerEntry::new(self.store, payer))
+                    .transpose()?,
+                is_sale: !invoice_payments.is_empty(),
+                is_repeated: (invoice_payments.iter())
+                    .any(|other| get_rank(other) < get_rank(&payment)),
+                ..self.convert_payment(payment)
+            });
+        }
+        entries.sort_by_cached_key(|entry| (entry.timestamp_ms, entry.id.clone(), entry.sequence));
+        Ok(entries)
+    }
+
+    pub fn convert_order(&self, order: Order) -> Entry {
+        let payment = Payment {
+            status: match order.error_code {
+                Some(_) => PaymentStatus::Failed,
+                None => PaymentStatus::Pending,
+            },
+            fee: order.fees,
+            memo: order.memo,
+            payee: Some(Payee::Private(order.payee.address)),
+            timestamp_ms: order.timestamp_ms,
+            ..Payment::new(
+                order.id,
+                Direction::Outgoing,
+                PaymentKind::Private,
+                order.amount,
+            )
+        };
+        Entry {
+            error_code: order.error_code,
+            ..self.convert_payment(payment)
+        }
+    }
+
+    fn convert_payment(&self, payment: Payment) -> Entry {
+        let (amount, memo) = match payment.direction {
+            Direction::Internal => (0, String::new()),
+            _ => (payment.amount, payment.memo.to_string()),
+        };
+        Entry {
+            id: payment.id.to_string(),
+            part_index: payment.part_index,
+            sequence: None,
+            direction: payment.direction,
+            status: payment.status,
+            amount: Amount(amount),
+            fee: Amount(payment.fee),
+            total: Amount(amount.saturating_add(payment.fee)),
+            change: SignedAmount(compute_change(&payment)),
+            memo,
+            payee: (payment.payee)
+                .map(|payee| payee.to_text(self.store.account.genesis.id(), true)),
+            payer: None,
+            is_sale: false,
+            is_repeated: false,
+            timestamp_ms: payment.timestamp_ms,
+            is_disclosable: payment.status == PaymentStatus::Settled
+                && payment.seed.is_some()
+                && payment.sealed_epoch.is_some(),
+            error_code: None,
+        }
+    }
+}

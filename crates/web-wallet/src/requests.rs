@@ -1,0 +1,189 @@
+//! The calls that issue, list and watch invoices and the standing requests of regular payers.
+
+use std::time::Duration;
+
+use futures::future::abortable;
+use serde::Serialize;
+use shardnote_light_wallet::{Payer, PayerDirectory, select_name_inputs};
+use shardnote_protocol::{
+    address::Address,
+    request::{RequestKind, TAG_PERIOD_MS},
+    text::PaymentId,
+};
+use shardnote_wallet_core::{
+    Direction, RequestTerms, WalletError, error::Result as WalletResult, generate_payment_id,
+    store::Store,
+};
+use wasm_bindgen::prelude::*;
+
+use crate::{
+    error::{Result, convert_to_js},
+    wallet::{WebWallet, parse_memo},
+};
+
+/// A standing request. `web/src/wallet/types.ts` declares the same fields.
+#[derive(Serialize)]
+#[serde(rename_all = "camelCase")]
+pub struct PayerEntry {
+    number: u16,
+    name: Option<String>,
+    is_name_saved: bool,
+    uri: String,
+    linkable: bool,
+}
+
+impl PayerEntry {
+    pub fn new(store: &Store, payer: Payer) -> WalletResult<Self> {
+        Ok(Self {
+            number: payer.index,
+            name: payer.name.map(|name| name.to_string()),
+            is_name_saved: payer.is_name_saved,
+            uri: payer.request.to_uri(store.account.genesis.id()),
+            linkable: store.has_shared_tag_key(&payer.request.address)?,
+        })
+    }
+}
+
+pub fn list_payers(store: &Store) -> WalletResult<Vec<PayerEntry>> {
+    let payers = PayerDirectory::read(store)?.list_payers(store)?.into_iter();
+    payers.map(|payer| PayerEntry::new(store, payer)).collect()
+}
+
+/// Returns the unpaid invoices that are open or have expired within a day, newest first.
+fn list_unpaid_ids(store: &Store) -> WalletResult<Vec<PaymentId>> {
+    let min_expiry_ms = store
+        .read_cursor()?
+        .timestamp_ms()
+        .saturating_sub(TAG_PERIOD_MS);
+    let mut ids = Vec::new();
+    for (id, request) in store.list_requests()?.into_iter().rev() {
+        if request.kind == RequestKind::Invoice
+            && request.expires_at_ms > Some(min_expiry_ms)
+            && store
+                .list_live_payments(&request.address, Direction::Incoming)?
+                .is_empty()
+        {
+            ids.push(id);
+        }
+    }
+    Ok(ids)
+}
+
+impl WebWallet {
+    async fn write_payer_name(&self, address: Address, name: PaymentId) -> Result<()> {
+        let write =
+            move |store: &Store| PayerDirectory::read(store)?.write_name(store, &address, &name);
+        Ok(self.context.write_store(write).await?)
+    }
+
+    async fn count_unsaved_names(&self) -> Result<usize> {
+        let read = |store: &Store| Ok(PayerDirectory::read(store)?.count_unsaved_names());
+        Ok(self.context.read_store(read).await?)
+    }
+}
+
+#[wasm_bindgen]
+impl WebWallet {
+    #[wasm_bindgen(js_name = createInvoice)]
+    pub async fn create_invoice(
+        &self,
+        amount: &str,
+        memo: &str,
+        lifetime_seconds: u32,
+    ) -> Result<JsValue> {
+        let terms = RequestTerms {
+            id: generate_payment_id(),
+            kind: RequestKind::Invoice,
+            amount: Some(amount.parse()?),
+            memo: parse_memo(memo)?,
+            lifetime: Some(Duration::from_secs(lifetime_seconds.into()).into()),
+        };
+        Ok(convert_to_js(&self.wallet.create_new_sale(terms).await?))
+    }
+
+    #[wasm_bindgen(js_name = getInvoice)]
+    pub async fn get_invoice(&self, id: &str) -> Result<JsValue> {
+        Ok(convert_to_js(&self.wallet.get_request(id.parse()?).await?))
+    }
+
+    #[wasm_bindgen(js_name = listUnpaidInvoices)]
+    pub async fn list_unpaid_invoices(&self) -> Result<JsValue> {
+        let mut invoices = Vec::new();
+        for id in self.context.read_store(list_unpaid_ids).await? {
+            invoices.push(self.wallet.get_request(id).await?);
+        }
+        Ok(convert_to_js(&invoices))
+    }
+
+    /// Stores the certified payments of the invoice `id` for `epoch_count` epochs, or until
+    /// [`Self::stop_watch`].
+    #[wasm_bindgen(js_name = watchInvoice)]
+    pub async fn watch_invoice(&self, id: &str, epoch_count: u32) -> Result<()> {
+        let duration = self.context.get_epoch_duration(epoch_count);
+        let (watch, handle) = abortable(self.wallet.watch_request(id.parse()?, duration, |_| {}));
+        self.watch.set(Some(handle));
+        watch.await.ok().transpose()?;
+        Ok(())
+    }
+
+    #[wasm_bindgen(js_name = stopWatch)]
+    pub fn stop_watch(&self) {
+        if let Some(handle) = self.watch.take() {
+            handle.abort();
+        }
+    }
+
+    #[wasm_bindgen(js_name = listPayers)]
+    pub async fn list_payers(&self) -> Result<JsValue> {
+        Ok(convert_to_js(&self.context.read_store(list_payers).await?))
+    }
+
+    /// Returns the request of the payer `name`, which it issues unless the wallet has one.
+    #[wasm_bindgen(js_name = addPayer)]
+    pub async fn add_payer(&self, name: &str) -> Result<String> {
+        let id: PaymentId = name.trim().parse()?;
+        let payers = self.context.read_store(list_payers).await?;
+        if let Some(payer) = payers
+            .into_iter()
+            .find(|payer| payer.name == Some(id.to_string()))
+        {
+            return Ok(payer.uri);
+        }
+        let terms = RequestTerms {
+            id: id.clone(),
+            kind: RequestKind::Standing,
+            amount: None,
+            memo: None,
+            lifetime: None,
+        };
+        let uri = self.wallet.create_new_sale(terms).await?.uri;
+        self.write_payer_name(self.parse_request(&uri)?.address, id)
+            .await?;
+        Ok(uri)
+    }
+
+    /// Names the paid standing request `uri`.
+    #[wasm_bindgen(js_name = namePayer)]
+    pub async fn name_payer(&self, uri: &str, name: &str) -> Result<()> {
+        self.write_payer_name(self.parse_request(uri)?.address, name.trim().parse()?)
+            .await
+    }
+
+    /// Saves as many names as fit one transaction, for one fee.
+    #[wasm_bindgen(js_name = savePayerNames)]
+    pub async fn save_payer_names(&self) -> Result<()> {
+        let unsaved_count = self.count_unsaved_names().await?;
+        if unsaved_count == 0 {
+            return Ok(());
+        }
+        let inputs = self.context.read_store(select_name_inputs).await?;
+        self.wallet
+            .sweeper()
+            .merge_notes(inputs, &self.payments.options)
+            .await?;
+        match self.count_unsaved_names().await? < unsaved_count {
+            true => Ok(()),
+            false => Err(WalletError::ReservationLost.into()),
+        }
+    }
+}

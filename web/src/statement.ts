@@ -1,0 +1,47 @@
+/** Exports the history as CSV, in the member's language and time zone. */
+
+import { formatAddress, formatEntryType, formatPayer, messages } from "./language";
+import { wallet } from "./wallet/client";
+
+const DOWNLOAD_URL_LIFETIME_MS = 60_000;
+
+/** Returns a local time such as `2027-01-31 23:59:59`, which spreadsheets of every locale read as a date. */
+function formatLocalTime(timestampMs: number): string {
+  const offsetMs = new Date(timestampMs).getTimezoneOffset() * 60_000;
+  return new Date(timestampMs - offsetMs).toISOString().slice(0, 19).replace("T", " ");
+}
+
+export async function downloadStatement(): Promise<void> {
+  const text = messages.value;
+  const header = [
+    `${text.time} (${Intl.DateTimeFormat().resolvedOptions().timeZone})`,
+    text.entryType,
+    text.otherParty,
+    text.memo,
+    text.status,
+    text.amount,
+    text.fee,
+    text.balanceChange,
+    text.balance,
+  ];
+  const rows = (await wallet.listStatement()).map(({ entry, balance }) => [
+    formatLocalTime(entry.timestampMs),
+    formatEntryType(entry),
+    entry.payer
+      ? formatPayer(entry.payer)
+      : entry.direction === "outgoing"
+        ? formatAddress(entry.payee ?? "")
+        : "",
+    entry.memo,
+    text.statuses[entry.status],
+    entry.amount,
+    entry.fee,
+    entry.change,
+    balance,
+  ]);
+  const contents = await wallet.formatStatement([header, ...rows].flat());
+  const href = URL.createObjectURL(new Blob([contents], { type: "text/csv" }));
+  const download = `${text.statementFileName}-${formatLocalTime(Date.now()).slice(0, 10)}.csv`;
+  Object.assign(document.createElement("a"), { href, download }).click();
+  setTimeout(() => URL.revokeObjectURL(href), DOWNLOAD_URL_LIFETIME_MS);
+}

@@ -1,0 +1,90 @@
+import { setTimeout as sleep } from "node:timers/promises";
+import { expect } from "@playwright/test";
+import { test } from "./fixtures";
+
+/** Longer than every timeout of a gateway, and than the lifetime of an early proof. */
+const FREEZE_EPOCH_COUNT = 11;
+
+test("a lost connection is shown with a retry, and the payment is then made once", async ({
+  devnet,
+  openPhone,
+}) => {
+  const [member, vendor] = await Promise.all([openPhone(), openPhone()]);
+  await Promise.all([member.createFundedWallet("100"), vendor.createWallet()]);
+  await vendor.createInvoice("5", "Tea");
+  const link = await vendor.copySharedText("Share a link");
+  const notice = member.page.getByRole("status");
+
+  await test.step("offline before the confirmation", async () => {
+    await member.context.setOffline(true);
+    await expect(notice).toContainText("You are offline.");
+    await member.page.goto(link);
+    await member.expectAlert("The network cannot be reached.");
+    await member.context.setOffline(false);
+    await member.tapControl("Try again");
+    await member.expectHeading("Confirm payment");
+  });
+
+  await test.step("gateways that never answer, although the device is online", async () => {
+    await member.context.route("**/SubmitAndFollow", () => {});
+    await member.tapControl("Pay 5.01");
+    await devnet.signalProcesses("gateway-", "SIGSTOP");
+    try {
+      for (const { page } of [member, vendor]) {
+        await expect(page.getByRole("status")).toContainText(/longer than usual|offline/);
+        await expect(page.getByRole("button", { name: "Try again" })).toBeVisible();
+      }
+    } finally {
+      await devnet.signalProcesses("gateway-", "SIGCONT");
+    }
+    await member.context.route("**/SubmitAndFollow", (route) => route.continue());
+    await member.expectHeading("Settled");
+    await vendor.expectHeading("Paid");
+  });
+
+  await member.expectBalance("94.99");
+  await expect(notice).toBeHidden();
+  await expect(async () => {
+    await member.tapControl("Refresh");
+    await expect(member.page.getByText("Updated just now")).toBeVisible({ timeout: 3000 });
+  }).toPass();
+  await member.page.clock.setFixedTime(Date.now() + 10 * 60_000);
+  await member.blockSyncs();
+  await expect(member.page.getByText(/Updated \d+ minutes ago/)).toBeVisible();
+});
+
+test("a page that is frozen in mid-payment pays once", async ({ devnet, openPhone }) => {
+  const [member, vendor] = await Promise.all([openPhone(), openPhone()]);
+  await Promise.all([member.createFundedWallet("100"), vendor.createWallet()]);
+  // A standing request accepts any number of payments, so only the payer's wallet prevents a second one.
+  const link = `${devnet.url}#/pay/${await vendor.createStandingRequest("Tenant")}`;
+  const freeze = () => sleep(FREEZE_EPOCH_COUNT * devnet.epochMs);
+
+  await test.step("after Pay, before a gateway has the transaction", async () => {
+    await member.context.route("**/SubmitAndFollow", (route) => route.abort());
+    await member.page.goto(link);
+    await member.submitForm({ Amount: "1" }, "Continue");
+    await Promise.all([member.page.waitForRequest("**/SubmitAndFollow"), member.tapControl("Pay 1.01")]);
+    await member.runFrozen(freeze);
+    await member.context.unrouteAll();
+    await member.expectHeading("Settled");
+  });
+
+  await test.step("while the payment settles", async () => {
+    await member.page.goto(link);
+    await member.submitForm({ Amount: "2" }, "Continue");
+    await Promise.all([member.page.waitForResponse("**/SubmitAndFollow"), member.tapControl("Pay 2.01")]);
+    await member.runFrozen(() => Promise.all([freeze(), vendor.expectBalance("3.00")]));
+    await member.expectHeading("Settled");
+  });
+
+  // A repeated payment would precede this one, because a light wallet has one transaction at a time.
+  await member.payEmployer("96.97", "96.98");
+  await member.expectBalance("0.00");
+  await expect(member.history).toHaveText([
+    /−96.98Settled/,
+    /−2.01Settled/,
+    /−1.01Settled/,
+    /\+100.00Settled/,
+  ]);
+});

@@ -1,0 +1,66 @@
+import { expect } from "@playwright/test";
+import { test } from "./fixtures";
+
+test("a vendor finds an unpaid invoice again, sees it expire, and is told of a second payment", async ({
+  devnet,
+  openPhone,
+}) => {
+  const [vendor, customer] = await Promise.all([openPhone(), openPhone()]);
+  await Promise.all([vendor.createWallet(), customer.createFundedWallet("100")]);
+  await vendor.createInvoice("5", "Tea");
+  const link = await vendor.copySharedText("Share a link");
+
+  await test.step("without a sync, an invoice expires on the screen", async () => {
+    await vendor.blockSyncs();
+    await vendor.tapControl("Next sale");
+    await vendor.page
+      .getByRole("option", { name: "15 minutes" })
+      .evaluate((option) => option.setAttribute("value", "2"));
+    await vendor.submitForm({ Amount: "3", "Message (optional)": "Bun" }, "Show QR code");
+    await vendor.expectHeading("Expired");
+    await expect(vendor.page.getByText("Waiting for payment")).toBeHidden();
+    await vendor.context.unrouteAll();
+  });
+
+  await test.step("both invoices are listed after a reload", async () => {
+    await vendor.tapControl("Next sale");
+    await vendor.page.reload();
+    await vendor.unlockWallet();
+    await expect(vendor.history).toHaveText([/BunExpired3.00/, /TeaValid until.*5.00/]);
+    await vendor.tapControl(/^Tea/);
+    expect(await vendor.copySharedText("Share a link")).toBe(link);
+  });
+
+  await customer.page.goto(link);
+  await customer.tapControl("Pay 5.01");
+  await vendor.expectHeading("Paid");
+  await devnet.runCommand(
+    "wallet --dir employer send --to",
+    decodeURIComponent(link.split("/pay/")[1] ?? ""),
+  );
+  await vendor.expectHeading("Paid 2 times");
+  await vendor.tapControl("Next sale");
+  await expect(vendor.history).toHaveText([/Bun/]);
+  await vendor.expectAlert("Someone paid 5.00 to a request that was already paid.");
+  await vendor.tapControl("Show the payment");
+  await vendor.expectHeading("Paid again");
+  await vendor.showHome();
+  await expect(vendor.history).toHaveText([/\+5.00Paid again/, /\+5.00Settled/]);
+  await expect(vendor.page.getByRole("alert")).toBeHidden();
+});
+
+test("neither the payer nor the vendor needs a sync", async ({ openPhone }) => {
+  const [vendor, customer] = await Promise.all([openPhone(), openPhone()]);
+  await Promise.all([vendor.createWallet(), customer.createFundedWallet("100")]);
+  for (const phone of [vendor, customer]) {
+    await phone.blockSyncs();
+    await phone.page.reload();
+    await phone.unlockWallet();
+  }
+  await expect(customer.balance).toHaveText("100.00");
+  await vendor.createInvoice("5", "Tea");
+  await customer.scanScreen(vendor);
+  await customer.tapControl("Pay 5.01");
+  await vendor.expectHeading("Paid");
+  await customer.expectHeading("Settled");
+});
