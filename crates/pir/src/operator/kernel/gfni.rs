@@ -15,7 +15,7 @@ use std::{
     ops::Range,
 };
 
-use super::{BLOCK_ROW_COUNT, LINE_SIZE, RowSum};
+use super::{BLOCK_ROW_COUNT, BlockSelection, LINE_SIZE, RowSum};
 
 /// With fewer sums, plain XORs cost less than the transposition.
 pub const MIN_SUM_COUNT: usize = 3;
@@ -32,7 +32,7 @@ type Tile = [__m512i; 8];
 type Selections = [[i64; 2]; MAX_GROUP_COUNT / 2];
 
 thread_local! {
-    /// The matrices of two chunks, each by line and then by group.
+    /// The matrices of two chunks, each by line and then by group; or the products of a whole pass.
     static MATRICES: RefCell<Vec<Tile>> = const { RefCell::new(Vec::new()) };
 }
 
@@ -70,10 +70,13 @@ fn interleave_lines(lines: Tile) -> Tile {
     rotate_bytes(rotate_bytes(rotate_bytes(lines)))
 }
 
-/// `sums` has at most 8 elements.
+/// `get_selection` returns that of each of 8 sums.
+#[inline]
 #[target_feature(enable = "avx512bw,gfni")]
-fn interleave_selections(sums: &[RowSum]) -> Selections {
-    let lines = array::from_fn(|index| load_line(sums.get(index).map(|sum| &sum.selection)));
+fn interleave_selections<'a>(
+    get_selection: impl Fn(usize) -> Option<&'a BlockSelection>,
+) -> Selections {
+    let lines = array::from_fn(|index| load_line(get_selection(index)));
     // SAFETY: both types have 512 bytes and no invalid values.
     let lanes = unsafe { transmute::<Tile, [[[i64; 2]; 4]; 8]>(interleave_lines(lines)) };
     array::from_fn(|pair| lanes[pair % 8][pair / 8])
@@ -125,32 +128,29 @@ impl Transposer<'_> {
     }
 }
 
-/// Adds `matrices` to the line at `line_index` of `sums`, which fill `N` tiles. With 2 tiles, each load of
-/// a matrix serves two multiplications.
+/// Adds the products of one line's `matrices` and `selections` to `products`. With 2 tiles, each load
+/// of a matrix serves two multiplications. It also prefetches one line from `later_bytes` for each
+/// pair of groups.
 #[inline]
 #[target_feature(enable = "avx512bw,gfni")]
-fn accumulate_line<const N: usize>(
+fn multiply_line<const N: usize>(
     matrices: &[Tile],
     selections: &[Selections; N],
-    sums: &mut [RowSum],
-    line_index: usize,
-) {
-    for sum in sums.iter() {
-        _mm_prefetch::<_MM_HINT_T1>(
-            sum.sum
-                .as_ptr()
-                .wrapping_add((line_index + 1) * LINE_SIZE)
-                .cast(),
-        );
-    }
-    let mut products = [[_mm512_setzero_si512(); 8]; N];
+    mut products: [Tile; N],
+    later_bytes: *const u8,
+) -> [Tile; N] {
     for ([first_tile, second_tile], pair) in
         matrices.as_chunks().0.iter().zip(0..MAX_GROUP_COUNT / 2)
     {
-        for (products, selections) in products.iter_mut().zip(selections) {
+        _mm_prefetch::<_MM_HINT_T1>(later_bytes.wrapping_add(pair * LINE_SIZE).cast());
+        let mut words = [[_mm512_setzero_si512(); 2]; N];
+        for (words, selections) in words.iter_mut().zip(selections) {
             let [first, second] = selections[pair];
-            let (first, second) = (_mm512_set1_epi64(first), _mm512_set1_epi64(second));
-            for index in 0..8 {
+            *words = [_mm512_set1_epi64(first), _mm512_set1_epi64(second)];
+        }
+        // In the other order of these loops, 16 matrices are live at once, and the products spill.
+        for index in 0..8 {
+            for (products, [first, second]) in products.iter_mut().zip(words) {
                 const XOR_OF_3: i32 = 0x96;
                 products[index] = _mm512_ternarylogic_epi64::<XOR_OF_3>(
                     products[index],
@@ -160,23 +160,136 @@ fn accumulate_line<const N: usize>(
             }
         }
     }
+    products
+}
+
+/// XORs a tile of [`multiply_line`] into the line at `line_index` of the first 8 of `sums`.
+#[inline]
+#[target_feature(enable = "avx512bw,gfni")]
+fn add_products<'a>(products: Tile, sums: impl Iterator<Item = &'a mut [u8]>, line_index: usize) {
+    // With the 3 rotations of the rows, these complete a cycle of 7.
+    let products = rotate_bytes(interleave_lines(products));
+    for (product, sum) in products.iter().zip(sums) {
+        let line = &mut sum.as_chunks_mut().0[line_index];
+        let value = _mm512_xor_si512(load_line(Some(line)), *product);
+        // SAFETY: as in `load_line`.
+        *line = unsafe { transmute::<__m512i, Line>(value) };
+    }
+}
+
+/// Adds `matrices` to the line at `line_index` of `sums`, which fill `N` tiles.
+#[inline]
+#[target_feature(enable = "avx512bw,gfni")]
+fn accumulate_line<const N: usize>(
+    matrices: &[Tile],
+    selections: &[Selections; N],
+    sums: &mut [RowSum],
+    line_index: usize,
+) {
+    for sum in sums.iter() {
+        let next_line = sum.sum.as_ptr().wrapping_add((line_index + 1) * LINE_SIZE);
+        _mm_prefetch::<_MM_HINT_T1>(next_line.cast());
+    }
+    let zeros = [[_mm512_setzero_si512(); 8]; N];
+    let products = multiply_line(matrices, selections, zeros, matrices.as_ptr().cast());
     for (tile_index, products) in products.into_iter().enumerate() {
-        // With the 3 rotations of the rows, these complete a cycle of 7.
-        let products = rotate_bytes(interleave_lines(products));
-        for (sum, product) in sums[8 * tile_index..].iter_mut().zip(&products) {
-            let line = &mut sum.sum.as_chunks_mut().0[line_index];
-            let value = _mm512_xor_si512(load_line(Some(line)), *product);
-            // SAFETY: as in `load_line`.
-            *line = unsafe { transmute::<__m512i, Line>(value) };
+        let sums = sums[8 * tile_index..].iter_mut().map(|sum| &mut *sum.sum);
+        add_products(products, sums, line_index);
+    }
+}
+
+/// Rows that are transposed once, for many passes.
+pub struct TransposedRows {
+    /// By block, line and group.
+    matrices: Vec<Tile>,
+    line_count: usize,
+}
+
+impl TransposedRows {
+    #[target_feature(enable = "avx512bw,gfni")]
+    pub fn new(rows: &[&[u8]], row_size: usize) -> Self {
+        let line_count = row_size / LINE_SIZE;
+        let mut matrices = Vec::with_capacity(count_groups(rows) * line_count);
+        for rows in rows.chunks(BLOCK_ROW_COUNT) {
+            let group_count = count_groups(rows);
+            for first_line in (0..line_count).step_by(CHUNK_LINE_COUNT) {
+                let lines = first_line..line_count.min(first_line + CHUNK_LINE_COUNT);
+                let offset = matrices.len();
+                matrices.resize(
+                    offset + lines.len() * group_count,
+                    [_mm512_setzero_si512(); 8],
+                );
+                let mut transposer = Transposer {
+                    rows,
+                    lines,
+                    group_count,
+                    matrices: &mut matrices[offset..],
+                    next_group: 0,
+                };
+                transposer.advance_to(group_count);
+            }
+        }
+        Self {
+            matrices,
+            line_count,
         }
     }
+
+    /// See [`super::PreparedRows::compute_sums`]. The products stay interleaved until the last block.
+    #[target_feature(enable = "avx512bw,gfni")]
+    pub fn compute_sums(&self, selections: &[&[BlockSelection]], sums: &mut [u8]) {
+        let (line_count, tile_pair_count) = (self.line_count, selections.len().div_ceil(16));
+        let mut buffer = MATRICES.take();
+        buffer.clear();
+        buffer.resize(
+            line_count * tile_pair_count * 2,
+            [_mm512_setzero_si512(); 8],
+        );
+        let products = buffer.as_chunks_mut::<2>().0;
+        let mut block_selections = vec![[[[0; 2]; _]; 2]; tile_pair_count];
+        let blocks = self.matrices.chunks(line_count * MAX_GROUP_COUNT);
+        for (block_index, block) in blocks.enumerate() {
+            for (output, selections) in
+                (block_selections.as_flattened_mut().iter_mut()).zip(selections.chunks(8))
+            {
+                *output = interleave_selections(|index| Some(&selections.get(index)?[block_index]));
+            }
+            let lines = block.chunks(block.len() / line_count);
+            for (matrices, products) in lines.zip(products.chunks_mut(tile_pair_count)) {
+                // The first 16 pairs of tiles prefetch the next line's matrices.
+                let mut later_bytes = matrices.as_ptr_range().end.cast::<u8>();
+                let later_end = later_bytes.wrapping_add(size_of_val(matrices));
+                for (products, selections) in products.iter_mut().zip(&block_selections) {
+                    *products = multiply_line(matrices, selections, *products, later_bytes);
+                    later_bytes =
+                        (later_bytes.wrapping_add(size_of_val(matrices) / 16)).min(later_end);
+                }
+            }
+        }
+        let row_size = line_count * LINE_SIZE;
+        for (tile_index, sums) in sums.chunks_mut(8 * row_size).enumerate() {
+            for line_index in 0..line_count {
+                let products = buffer[2 * line_index * tile_pair_count + tile_index];
+                add_products(products, sums.chunks_mut(row_size), line_index);
+            }
+        }
+        MATRICES.set(buffer);
+    }
+}
+
+/// Returns the groups of `rows`, rounded up to whole pairs.
+fn count_groups(rows: &[&[u8]]) -> usize {
+    rows.len().div_ceil(16) * 2
 }
 
 /// See [`super::accumulate_rows`]. `sums` must not be empty.
 #[target_feature(enable = "avx512bw,gfni")]
 pub fn accumulate_rows(rows: &[&[u8]], sums: &mut [RowSum]) {
-    let (line_count, group_count) = (sums[0].sum.len() / LINE_SIZE, rows.len().div_ceil(16) * 2);
-    let selections = Vec::from_iter(sums.chunks(8).map(|sums| interleave_selections(sums)));
+    let (line_count, group_count) = (sums[0].sum.len() / LINE_SIZE, count_groups(rows));
+    let selections = Vec::from_iter(
+        sums.chunks(8)
+            .map(|sums| interleave_selections(|index| Some(&sums.get(index)?.selection))),
+    );
     let mut buffer = MATRICES.take();
     buffer.resize(
         2 * CHUNK_LINE_COUNT * MAX_GROUP_COUNT,

@@ -49,6 +49,58 @@ pub(super) fn accumulate_rows(rows: &[&[u8]], sums: &mut [RowSum]) {
     portable::accumulate_rows(rows, sums);
 }
 
+/// Consecutive rows in the layout that suits the CPU's kernel, for a table that many passes read.
+pub(super) struct PreparedRows {
+    row_size: usize,
+    layout: RowLayout,
+}
+
+enum RowLayout {
+    Plain(Vec<u8>),
+    #[cfg(target_arch = "x86_64")]
+    Transposed(gfni::TransposedRows),
+}
+
+#[allow(unsafe_code)]
+impl PreparedRows {
+    pub fn new(rows: &[u8], row_size: usize) -> Self {
+        #[cfg(target_arch = "x86_64")]
+        if gfni::is_supported() {
+            let rows = Vec::from_iter(rows.chunks(row_size));
+            // SAFETY: the CPU has the function's target features.
+            let layout =
+                RowLayout::Transposed(unsafe { gfni::TransposedRows::new(&rows, row_size) });
+            return Self { row_size, layout };
+        }
+        let layout = RowLayout::Plain(rows.to_vec());
+        Self { row_size, layout }
+    }
+
+    /// Returns the XOR of the rows of each of `selections`, which have one element for each block.
+    pub fn compute_sums(&self, selections: &[&[BlockSelection]]) -> Vec<u8> {
+        let row_size = self.row_size;
+        let mut sums = vec![0; selections.len() * row_size];
+        match &self.layout {
+            _ if selections.is_empty() => {}
+            #[cfg(target_arch = "x86_64")]
+            // SAFETY: `new` has checked the function's target features.
+            RowLayout::Transposed(rows) => unsafe { rows.compute_sums(selections, &mut sums) },
+            RowLayout::Plain(rows) => {
+                for (block_index, block) in rows.chunks(BLOCK_ROW_COUNT * row_size).enumerate() {
+                    let sums = selections.iter().zip(sums.chunks_mut(row_size));
+                    let sums = sums.map(|(blocks, sum)| RowSum {
+                        selection: blocks[block_index],
+                        sum,
+                    });
+                    let block = Vec::from_iter(block.chunks(row_size));
+                    accumulate_rows(&block, &mut Vec::from_iter(sums));
+                }
+            }
+        }
+        sums
+    }
+}
+
 /// Writes the bits of `selection` that `mask` has set to the start of `output`, in order.
 #[allow(unsafe_code)]
 pub(super) fn compress_selection(selection: &[u8], mask: &[u64], output: &mut [BlockSelection]) {
@@ -125,6 +177,40 @@ mod tests {
                         "row_size={row_size} row_count={row_count}"
                     );
                 }
+            }
+        }
+    }
+
+    #[test]
+    fn prepared_rows_equal_a_row_by_row_sum() {
+        let rng = &mut ChaCha8Rng::seed_from_u64(3);
+        for (row_size, row_count, sum_count) in [
+            (64, 0, 3),
+            (64, 1, 1),
+            (448, 512, 16),
+            (1088, 513, 41),
+            (2304, 1100, 8),
+            (64, 5, 0),
+        ] {
+            let rows = generate_bytes(row_count * row_size, rng);
+            let selections: Vec<[BlockSelection; 3]> =
+                Vec::from_iter((0..sum_count).map(|_| rng.random()));
+            let mut expected = vec![0; sum_count * row_size];
+            for (selection, sum) in selections.iter().zip(expected.chunks_mut(row_size)) {
+                (rows.chunks(row_size).enumerate())
+                    .filter(|&(index, _)| get_bit(selection.as_flattened(), index))
+                    .for_each(|(_, row)| xor_into(sum, row));
+            }
+            let selections = Vec::from_iter(selections.iter().map(|blocks| &blocks[..]));
+            let plain = PreparedRows {
+                row_size,
+                layout: RowLayout::Plain(rows.clone()),
+            };
+            for prepared in [PreparedRows::new(&rows, row_size), plain] {
+                assert!(
+                    prepared.compute_sums(&selections) == expected,
+                    "row_size={row_size} row_count={row_count}"
+                );
             }
         }
     }

@@ -4,7 +4,7 @@ use super::table::RecordTable;
 use crate::{
     operator::{
         OperatorIdentity, Result, TableError,
-        kernel::{BLOCK_ROW_COUNT, RowSum, accumulate_rows, compress_selection},
+        kernel::{BLOCK_ROW_COUNT, compress_selection},
     },
     query_key::QueryKey,
     records::{
@@ -142,7 +142,7 @@ pub fn answer_cohorts(table: &RecordTable, cohorts: &[&CohortShares]) -> Vec<Tab
     let selections =
         Vec::from_iter(queries.flat_map(|query| query.selections.chunks(SELECTION_SIZE)));
     let (header, sums) = (table.header, compute_sums(table, &selections));
-    let mut records = (sums.chunks(table.row_size())).map(|sum| &sum[..header.record_size()]);
+    let mut records = (sums.chunks(header.row_size())).map(|sum| &sum[..header.record_size()]);
     Vec::from_iter(cohorts.iter().map(|cohort| {
         let (queries, slot_count) = (cohort.list_queries(table), cohort.slot_count);
         let mut bytes = Vec::with_capacity(queries.len() * header.get_answer_size(slot_count));
@@ -160,23 +160,10 @@ pub fn answer_cohorts(table: &RecordTable, cohorts: &[&CohortShares]) -> Vec<Tab
 
 /// Returns the XOR of the rows of each of `selections`.
 fn compute_sums(table: &RecordTable, selections: &[&[u8]]) -> Vec<u8> {
-    let row_size = table.row_size();
-    let mut sums = vec![0; selections.len() * row_size];
-    let rows = Vec::from_iter(table.rows.chunks(row_size));
-    let block_count = rows.len().div_ceil(BLOCK_ROW_COUNT).max(1);
+    let block_count = table.row_count.div_ceil(BLOCK_ROW_COUNT).max(1);
     let mut compressed = vec![[0; _]; selections.len() * block_count];
     for (selection, output) in selections.iter().zip(compressed.chunks_mut(block_count)) {
         compress_selection(selection, &table.stored_rows, output);
     }
-    for (block_index, block) in rows.chunks(BLOCK_ROW_COUNT).enumerate() {
-        let sums = compressed
-            .chunks(block_count)
-            .zip(sums.chunks_mut(row_size));
-        let sums = sums.map(|(blocks, sum)| RowSum {
-            selection: blocks[block_index],
-            sum,
-        });
-        accumulate_rows(block, &mut Vec::from_iter(sums));
-    }
-    sums
+    (table.rows).compute_sums(&Vec::from_iter(compressed.chunks(block_count)))
 }

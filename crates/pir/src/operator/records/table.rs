@@ -16,7 +16,7 @@ use shardnote_protocol::{
 use super::{nodes::RecentNodes, ticks::SealedBatch};
 use crate::{
     note_row::BatchInfo,
-    operator::kernel::LINE_SIZE,
+    operator::kernel::{LINE_SIZE, PreparedRows},
     records::format::{
         BODY_SIZE, LEVEL_SIZE, Node, PoseidonNode, ROW_COUNT, RecordBody, Salt, TableHeader,
         derive_row_indexes, find_subtree_level,
@@ -33,8 +33,8 @@ pub struct RecordTable {
     seal_timestamp_ms: u64,
     /// One bit for each row, set if `rows` holds it. The other rows are zero.
     pub(super) stored_rows: Vec<u64>,
-    /// Each is padded to [`Self::row_size`].
-    pub(super) rows: Vec<u8>,
+    pub(super) row_count: usize,
+    pub(super) rows: PreparedRows,
 }
 
 /// A leaf of the receipt tree after the work that does not depend on its table.
@@ -149,7 +149,8 @@ fn peel_entries(row_indexes: &[[usize; 3]]) -> Vec<(usize, usize)> {
 
 impl RecordTable {
     /// Rule RECORD-2: of the outputs of `leaves` with one lookup key, the table keeps the first.
-    pub(super) fn new(leaves: &[TableLeaf], last_seal: &Header) -> Self {
+    /// `buffer` is working memory, whose reuse saves a page fault for every 4 records.
+    pub(super) fn new(leaves: &[TableLeaf], last_seal: &Header, buffer: &mut Vec<u8>) -> Self {
         let mut keys = HashSet::with_capacity(leaves.iter().map(TableLeaf::entry_count).sum());
         let entries = (leaves.iter())
             .flat_map(|leaf| leaf.entries.iter().map(move |entry| (leaf, entry)))
@@ -171,84 +172,24 @@ impl RecordTable {
                 stored_rows[row / 64] |= 1 << (row % 64);
             }
         }
-        let mut table = Self {
-            stored_rows,
-            ..Self::from_records(leaves, &records, last_seal)
-        };
-        let row_size = table.row_size();
+        let header = write_records(leaves, &records, last_seal, buffer);
+        let row_size = header.row_size();
         for &(entry_index, free_row) in order.iter().rev() {
             let rank = ranks[free_row].expect("every free row is stored");
             let other_ranks = row_indexes[entry_index].map(|row| ranks[row]);
             for other_rank in (other_ranks.into_iter().flatten()).filter(|&other| other != rank) {
                 let ranges = [rank, other_rank].map(|rank| rank * row_size..(rank + 1) * row_size);
-                let [row, other_row] = (table.rows.get_disjoint_mut(ranges)).expect("ranks differ");
+                let [row, other_row] = buffer.get_disjoint_mut(ranges).expect("ranks differ");
                 xor_into(row, other_row);
             }
         }
-        table
-    }
-
-    /// Returns the table whose rows are `records`, which belong to `leaves`.
-    fn from_records(
-        leaves: &[TableLeaf],
-        records: &[(&TableLeaf, &Entry)],
-        last_seal: &Header,
-    ) -> Self {
-        let (first_position, receipt_siblings) =
-            (leaves[0].position, list_receipt_siblings(leaves));
-        let salt = Digest::from_value(
-            "shardnote 4 record salt",
-            &(first_position, last_seal.compute_digest()),
-        );
-        let batch_level_count = leaves.iter().map(|leaf| leaf.batch_levels.len()).max();
-        let receipt_size = receipt_siblings.iter().map(Vec::len).max();
-        let header = TableHeader {
-            first_position,
-            end_position: first_position + leaves.len() as u64,
-            batch_level_count: batch_level_count.unwrap_or(0) as u8,
-            receipt_level_count: (receipt_size.unwrap_or(0) / LEVEL_SIZE) as u8,
-            depth: records.len().next_power_of_two().ilog2() as u8,
-            salt: Salt(salt.0.as_chunks().0[0]),
-            root: Node::default(),
-        };
-        let mut table = Self {
+        Self {
             header,
             seal_timestamp_ms: last_seal.context.timestamp_ms,
-            stored_rows: Vec::new(),
-            rows: Vec::new(),
-        };
-        let (row_size, index_offset) = (table.row_size(), header.index_offset());
-        table.rows = vec![0; records.len() * row_size];
-        let empty_nodes = Vec::from_iter(
-            (0..header.batch_level_count.into())
-                .map(|level| get_empty_node(Domain::BatchNode, level).to_bytes()),
-        );
-        let rows = table.rows.par_chunks_mut(row_size).zip(records).enumerate();
-        let hashes = rows.with_min_len(256).map(|(index, (row, (leaf, entry)))| {
-            row[..BODY_SIZE].copy_from_slice(&entry.body);
-            let levels = row[BODY_SIZE..header.receipt_offset()].chunks_mut(LEVEL_SIZE);
-            for (level, output) in levels.enumerate() {
-                let nodes = leaf.batch_levels.get(level).map_or(&[][..], Vec::as_slice);
-                let get_node = |index| *nodes.get(index as usize).unwrap_or(&empty_nodes[level]);
-                write_siblings(output, entry.output_index as u64 >> (2 * level), get_node);
-            }
-            let siblings = &receipt_siblings[(leaf.position - first_position) as usize];
-            row[header.receipt_offset()..][..siblings.len()].copy_from_slice(siblings);
-            (header.salt).hash_leaf(index, &entry.key, &row[..index_offset])
-        });
-        let mut levels = build_levels(header.salt, hashes.collect());
-        table.header.root = levels.pop().expect("the last level is the root")[0];
-        for (index, row) in table.rows.chunks_mut(row_size).enumerate() {
-            let (index_bytes, path) =
-                (row[index_offset..].split_first_chunk_mut()).expect("a record has an index");
-            *index_bytes = (index as u16).to_le_bytes();
-            for (level, (sibling, nodes)) in
-                path.as_chunks_mut().0.iter_mut().zip(&levels).enumerate()
-            {
-                *sibling = nodes[(index >> level) ^ 1];
-            }
+            stored_rows,
+            row_count: records.len(),
+            rows: PreparedRows::new(buffer, row_size),
         }
-        table
     }
 
     /// Returns the position after the table's last leaf.
@@ -263,12 +204,74 @@ impl RecordTable {
 
     /// Returns the size of the stored rows, which each selection reads.
     pub fn byte_count(&self) -> usize {
-        self.rows.len()
+        self.row_count * self.header.row_size()
     }
+}
 
+impl TableHeader {
+    /// Returns the size of a record with its padding.
     pub(super) fn row_size(&self) -> usize {
-        self.header.record_size().next_multiple_of(LINE_SIZE)
+        self.record_size().next_multiple_of(LINE_SIZE)
     }
+}
+
+/// Replaces `rows` by `records`, which belong to `leaves`, and returns their header.
+fn write_records(
+    leaves: &[TableLeaf],
+    records: &[(&TableLeaf, &Entry)],
+    last_seal: &Header,
+    rows: &mut Vec<u8>,
+) -> TableHeader {
+    let (first_position, receipt_siblings) = (leaves[0].position, list_receipt_siblings(leaves));
+    let salt = Digest::from_value(
+        "shardnote 4 record salt",
+        &(first_position, last_seal.compute_digest()),
+    );
+    let batch_level_count = leaves.iter().map(|leaf| leaf.batch_levels.len()).max();
+    let receipt_size = receipt_siblings.iter().map(Vec::len).max();
+    let mut header = TableHeader {
+        first_position,
+        end_position: first_position + leaves.len() as u64,
+        batch_level_count: batch_level_count.unwrap_or(0) as u8,
+        receipt_level_count: (receipt_size.unwrap_or(0) / LEVEL_SIZE) as u8,
+        depth: records.len().next_power_of_two().ilog2() as u8,
+        salt: Salt(salt.0.as_chunks().0[0]),
+        root: Node::default(),
+    };
+    let (row_size, index_offset) = (header.row_size(), header.index_offset());
+    rows.resize(records.len() * row_size, 0);
+    let empty_nodes = Vec::from_iter(
+        (0..header.batch_level_count.into())
+            .map(|level| get_empty_node(Domain::BatchNode, level).to_bytes()),
+    );
+    let items = rows.par_chunks_mut(row_size).zip(records).enumerate();
+    let hashes = items
+        .with_min_len(256)
+        .map(|(index, (row, (leaf, entry)))| {
+            row.fill(0);
+            row[..BODY_SIZE].copy_from_slice(&entry.body);
+            let levels = row[BODY_SIZE..header.receipt_offset()].chunks_mut(LEVEL_SIZE);
+            for (level, output) in levels.enumerate() {
+                let nodes = leaf.batch_levels.get(level).map_or(&[][..], Vec::as_slice);
+                let get_node = |index| *nodes.get(index as usize).unwrap_or(&empty_nodes[level]);
+                write_siblings(output, entry.output_index as u64 >> (2 * level), get_node);
+            }
+            let siblings = &receipt_siblings[(leaf.position - first_position) as usize];
+            row[header.receipt_offset()..][..siblings.len()].copy_from_slice(siblings);
+            (header.salt).hash_leaf(index, &entry.key, &row[..index_offset])
+        });
+    let mut levels = build_levels(header.salt, hashes.collect());
+    header.root = levels.pop().expect("the last level is the root")[0];
+    for (index, row) in rows.chunks_mut(row_size).enumerate() {
+        let (index_bytes, path) =
+            (row[index_offset..].split_first_chunk_mut()).expect("a record has an index");
+        *index_bytes = (index as u16).to_le_bytes();
+        for (level, (sibling, nodes)) in path.as_chunks_mut().0.iter_mut().zip(&levels).enumerate()
+        {
+            *sibling = nodes[(index >> level) ^ 1];
+        }
+    }
+    header
 }
 
 /// Returns the nodes of each level, from `leaves` to the root.
