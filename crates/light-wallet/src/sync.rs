@@ -128,7 +128,7 @@ impl Synchronizer {
                 if !are_heads_linked {
                     retry.get_or_insert((cursor, head));
                 }
-                cursor = manifest.next_cursor().unwrap_or(cursor);
+                cursor = manifest.next_cursor();
             } else if let Some((retry_cursor, old_head)) = retry.take()
                 && self.read_head().await? != old_head
             {
@@ -153,9 +153,7 @@ impl Synchronizer {
             let are_heads_linked = self.commit_tables(checkpoint, findings, None).await?;
             // The cursor stays before a closed table whose batches are not all minted.
             match manifest.next_cursor() {
-                Some(next_cursor) if next_cursor != cursor && are_heads_linked => {
-                    cursor = next_cursor
-                }
+                next_cursor if next_cursor != cursor && are_heads_linked => cursor = next_cursor,
                 _ => return Ok(()),
             }
         }
@@ -243,7 +241,7 @@ impl Synchronizer {
         manifest: &Manifest,
         checkpoint: &mut VerifiedCheckpoint,
     ) -> Result<TableFindings> {
-        let next_position = manifest.next_cursor().map(ReadPosition::Tables);
+        let next_position = Some(ReadPosition::Tables(manifest.next_cursor()));
         let Some(&first_day) = manifest
             .tag_tables()
             .iter()

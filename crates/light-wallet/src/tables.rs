@@ -19,11 +19,8 @@ use crate::{
     search::TagSearch,
 };
 
-/// Rule LIGHT-4: every sync sends this query for note rows, also if it needs none. In the smallest
-/// batch query, 3 rows in one stripe do not fit.
-const NOTE_ROW_CAPACITY: Capacity = Capacity::Batch(32);
-/// The smallest batch query.
-const MIN_ROW_CAPACITY: Capacity = Capacity::Batch(8);
+/// Rule LIGHT-4: every sync sends this query for note rows, also if it needs none.
+const NOTE_ROW_CAPACITY: Capacity = Capacity::Batch(16);
 
 /// The fetched parts of batches, by leaf position and first output index.
 #[derive(Default)]
@@ -82,8 +79,8 @@ impl FetchedSlices {
     }
 }
 
-/// Rule LIGHT-4: fills a batch query with random lookups. A full query sometimes needs the next
-/// larger shape, which would show a payment if only a paid wallet filled its second round.
+/// Rule LIGHT-4: fills a batch query with random lookups. A full query sometimes lacks full rank and
+/// is repeated, which would show a payment if only a paid wallet filled its second round.
 fn pad_lookups(mut lookups: Vec<Lookup>, capacity: Capacity) -> Vec<Lookup> {
     if let Capacity::Batch(lookup_count) = capacity {
         lookups.resize_with(lookup_count.max(lookups.len()), || Lookup {
@@ -229,7 +226,7 @@ impl<'a> TableReader<'a> {
         }
         self.pool.wait_for_tick(DECODING_TICKS_PER_EPOCH).await;
         if !adjacent_rows.is_empty() {
-            self.fetch_rows(&adjacent_rows, MIN_ROW_CAPACITY).await?;
+            self.fetch_rows(&adjacent_rows, NOTE_ROW_CAPACITY).await?;
         }
         let create_error =
             || blame_all_operators(&self.pool.context.gateways.list_by_preference()[0]);
@@ -249,7 +246,7 @@ impl<'a> TableReader<'a> {
             .collect();
         let records = self
             .pool
-            .run_query(self.manifest.fetch_payer_records(&ids, MIN_ROW_CAPACITY))
+            .run_query(self.manifest.fetch_payer_records(&ids, NOTE_ROW_CAPACITY))
             .await?;
         for ((successor_index, slice, index), payer_ciphertext) in outputs.into_iter().zip(records)
         {

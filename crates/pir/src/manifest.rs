@@ -5,11 +5,11 @@ use shardnote_protocol::{chain::ShardId, digest::Digest, field::FieldElement};
 
 use crate::{
     geometry::Geometry,
-    table::{TableInfo, TableSequence},
+    table::{PathHasher, TableInfo, TableSequence},
 };
 
 /// Which tables a wallet has read.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub enum Cursor {
     /// None. The wallet locates this day by rule KEY-3, and then sends [`Self::FirstLeaf`]. An
     /// operator cannot locate it, and starts at the first page.
@@ -25,18 +25,16 @@ pub enum Cursor {
 }
 
 /// Which tables a manifest lists.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub enum Scope {
     /// Those from the cursor to the minted leaf count.
     Sync(Cursor),
     /// The closed tag tables after the cursor whose leaves are all minted, and their pages.
     ClosedDays(Cursor),
-    /// The pages of the last 30 epochs and the open page, with one tag table.
-    Window,
 }
 
 /// Determines a manifest. Each operator resolves it from its own tables.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub struct ManifestId {
     pub scope: Scope,
     /// The number of complete pages under the wallet's checkpoint.
@@ -73,6 +71,8 @@ pub struct TagTable {
     pub(crate) info: TableInfo,
     /// Depends on every output of the table, so a payer cannot choose the bucket of one.
     pub(crate) salt: [u8; 32],
+    /// The bits of each entry that hold its row distance.
+    pub(crate) distance_bit_count: u8,
     /// The number of note rows from page 0 to the end of the table's pages.
     pub(crate) end_row: u64,
 }
@@ -86,8 +86,18 @@ pub(crate) struct ManifestContents {
     pub first_row: u64,
     pub pages: Vec<PageInfo>,
     pub tag_tables: Vec<TagTable>,
-    pub next_cursor: Option<Cursor>,
+    pub next_cursor: Cursor,
     pub is_complete: bool,
+}
+
+impl TagTable {
+    pub(crate) fn hasher(&self) -> PathHasher {
+        PathHasher::from_salt(&self.salt)
+    }
+
+    pub(crate) fn to_sequence(&self, geometry: Geometry) -> TableSequence {
+        TableSequence::new(geometry, vec![self.info], 0, self.hasher())
+    }
 }
 
 impl ManifestContents {
@@ -100,6 +110,8 @@ impl ManifestContents {
         TableSequence::new(
             self.geometry,
             self.pages.iter().map(|page| page.table).collect(),
+            self.first_row,
+            PathHasher::Full,
         )
     }
 }

@@ -77,7 +77,7 @@ pub struct ManifestReply {
 }
 
 /// The rows that a query selects from.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub struct Span {
     pub manifest: ManifestId,
     pub table: TableId,

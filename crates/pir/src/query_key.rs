@@ -98,8 +98,14 @@ impl QueryKey {
     }
 
     /// Returns the peer's selections, one after another.
-    pub fn expand_selections(&self, layout: &Layout, span: Span, shape: Shape) -> Vec<u32> {
-        let mut stream = self.open_stream(layout.manifest_digest, Purpose::Selections(span, shape));
+    pub fn expand_selections(
+        &self,
+        manifest_digest: Digest,
+        layout: &Layout,
+        span: Span,
+        shape: Shape,
+    ) -> Vec<u32> {
+        let mut stream = self.open_stream(manifest_digest, Purpose::Selections(span, shape));
         read_words(&mut stream, shape.selection_count() * layout.word_count())
     }
 

@@ -1,26 +1,28 @@
 //! The shapes of queries, and how the bits of a selection map to rows.
 //!
-//! The rows of a span are divided into *stripes*: 1 for a plain query and 128 for a batch query.
-//! Each *run* of consecutive rows has one row in each stripe. An operator computes one *sum* for
-//! each selection and stripe. A plain answer is these sums. A batch answer is fixed XOR
+//! The rows of a span are divided into *stripes*: 1 for a plain query and 256 for a batch query.
+//! Each *run* of consecutive rows has at most one row in each stripe. An operator computes one *sum*
+//! for each selection and stripe. A plain answer is these sums. A batch answer is fixed XOR
 //! combinations of them.
 
-use std::sync::LazyLock;
+use std::{ops::Range, sync::LazyLock};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use shardnote_protocol::digest::Digest;
+
+use crate::table::TableSequence;
 
 /// The runs that one word of a selection covers.
 pub(crate) const WORD_RUN_COUNT: usize = u32::BITS as usize;
 pub(crate) const MAX_SLOT_COUNT: usize = 64;
-pub(crate) const BATCH_STRIPE_COUNT: usize = 128;
-/// With this many more equations than rows, the equations have full rank in 99.6% of cases.
-const EXTRA_EQUATION_COUNT: usize = 8;
+pub(crate) const BATCH_STRIPE_COUNT: usize = 256;
+/// A row can take any free selection of its stripe. So with this many more equations than rows, 16
+/// rows have full rank in 99.5% of cases, and each row fewer divides the failures by 4.
+const EXTRA_EQUATION_COUNT: usize = 3;
 
 /// The most rows that a batch query reads.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub enum BatchSize {
-    Rows8,
+    Rows16,
     Rows32,
     Rows128,
     Rows512,
@@ -35,16 +37,16 @@ pub enum Shape {
     Batch(BatchSize),
 }
 
-/// Assigns the rows of one span to stripes.
-pub(crate) struct Layout {
-    /// No payer can predict it, so none can put a payee's rows into one stripe.
-    pub manifest_digest: Digest,
+/// Assigns the rows of one span to runs and stripes. A complete run is the same in every manifest
+/// that has it, so wallets with different cursors share a pass.
+pub(crate) struct Layout<'a> {
+    pub tables: &'a TableSequence,
+    pub rows: Range<u64>,
     pub stripe_count: usize,
-    pub row_count: usize,
 }
 
 impl BatchSize {
-    pub(crate) const ALL: [Self; 4] = [Self::Rows8, Self::Rows32, Self::Rows128, Self::Rows512];
+    pub(crate) const ALL: [Self; 4] = [Self::Rows16, Self::Rows32, Self::Rows128, Self::Rows512];
 
     /// Returns, for each equation, one bit for each sum.
     pub(crate) fn get_coefficients(self) -> &'static [Vec<u32>] {
@@ -68,14 +70,14 @@ impl Shape {
     pub(crate) fn capacity(self) -> usize {
         match self {
             Self::Plain { slot_count } => slot_count.into(),
-            Self::Batch(size) => [8, 32, 128, 512][size as usize],
+            Self::Batch(size) => [16, 32, 128, 512][size as usize],
         }
     }
 
     pub(crate) fn selection_count(self) -> usize {
         match self {
             Self::Plain { slot_count } => slot_count.into(),
-            Self::Batch(size) => [2, 4, 6, 14][size as usize],
+            Self::Batch(size) => [2, 4, 4, 10][size as usize],
         }
     }
 
@@ -100,25 +102,51 @@ impl Shape {
     }
 }
 
-impl Layout {
-    /// Returns the number of rows that one word of each stripe covers.
-    pub fn word_row_count(&self) -> usize {
-        WORD_RUN_COUNT * self.stripe_count
+impl Layout<'_> {
+    /// Returns the number of rows by which the span's first run is cut.
+    fn count_skipped_rows(&self) -> u64 {
+        self.tables.first_row.wrapping_add(self.rows.start) % self.stripe_count as u64
+    }
+
+    pub fn run_count(&self) -> usize {
+        self.find_run(self.rows.end - 1) + 1
     }
 
     /// Returns the length of a selection. The bit of a run and a stripe is bit `run % 32` of word
     /// `run / 32 * stripe_count + stripe`.
     pub fn word_count(&self) -> usize {
-        self.row_count.div_ceil(self.word_row_count()) * self.stripe_count
+        self.run_count().div_ceil(WORD_RUN_COUNT) * self.stripe_count
     }
 
-    /// Row `i` is in stripe `(i + rotation) % stripe_count`, where the rotation is that of its run.
+    pub fn find_run(&self, row_index: u64) -> usize {
+        (row_index - self.rows.start + self.count_skipped_rows()) as usize / self.stripe_count
+    }
+
+    pub fn get_run_rows(&self, run_index: usize) -> Range<u64> {
+        let get_start = |run_index: usize| {
+            let offset =
+                ((run_index * self.stripe_count) as u64).saturating_sub(self.count_skipped_rows());
+            self.rows.end.min(self.rows.start + offset)
+        };
+        get_start(run_index)..get_start(run_index + 1)
+    }
+
+    /// Returns the stripe of a run's first row. It depends on the root of the table with the run's
+    /// last row, which no payer in the run can predict. So none can put a payee's rows into one stripe.
     pub fn derive_rotation(&self, run_index: usize) -> usize {
         if self.stripe_count == 1 {
             return 0;
         }
-        let hash = blake3::keyed_hash(&self.manifest_digest.0, &(run_index as u64).to_le_bytes());
+        let (table_index, row_index) = self.tables.locate_row(self.get_run_rows(run_index).end - 1);
+        let root = &self.tables.tables[table_index].root;
+        let hash = blake3::keyed_hash(root, &row_index.to_le_bytes());
         usize::from(hash.as_bytes()[0]) % self.stripe_count
+    }
+
+    pub fn derive_stripe(&self, row_index: u64) -> usize {
+        let run_index = self.find_run(row_index);
+        let offset = (row_index - self.get_run_rows(run_index).start) as usize;
+        (offset + self.derive_rotation(run_index)) % self.stripe_count
     }
 }
 

@@ -17,7 +17,7 @@ use shardnote_protocol::{
     chain::{NetworkId, ShardId},
     genesis::Genesis,
     request::{TAG_PERIOD_MS, TagKey, get_tag_period},
-    tag::TagSigningKey,
+    tag::{LookupKey, TagSigningKey},
 };
 
 use super::NORMAL_OUTPUT_COUNT;
@@ -61,6 +61,15 @@ fn generate_batch(
         .map(|index| create_output(key.filter(|_| index == 0), rng))
         .collect();
     SyntheticBatch::new(ShardId(rng.random_range(0..64)), timestamp_ms, outputs)
+}
+
+/// Unrelated outputs get random keys, because tag recovery is the work of ingest.
+fn list_lookup_keys(batch: &SyntheticBatch, key: Option<&TagSigningKey>) -> Vec<Option<LookupKey>> {
+    let outputs = batch.outputs.iter();
+    let mut keys =
+        Vec::from_iter(outputs.map(|output| output.ephemeral_key.first_chunk().copied()));
+    keys[0] = key.map(TagSigningKey::compute_lookup_key).or(keys[0]);
+    keys
 }
 
 impl Day {
@@ -116,9 +125,14 @@ impl Day {
             generated.output_count += day_batches
                 .map(|(_, batch)| batch.outputs.len() as u64)
                 .sum::<u64>();
-            generated
-                .ledger
-                .seal_batches(get_timestamp_ms(start + SEAL_BATCH_COUNT), batches);
+            let lookup_keys = (start..)
+                .zip(&batches)
+                .map(|(position, batch)| list_lookup_keys(batch, keys_by_position.get(&position)));
+            let (time_ms, lookup_keys) = (
+                get_timestamp_ms(start + SEAL_BATCH_COUNT),
+                lookup_keys.collect(),
+            );
+            (generated.ledger).seal_with_keys(time_ms, batches, Some(lookup_keys));
             // The cache holds every table, so a second copy of the outputs would only take memory.
             generated.ledger.operators.source.clear();
         }

@@ -48,7 +48,7 @@ pub(super) struct DayReport {
     /// The same for operators that have only one query at a time.
     unbatched_gateway_cpu_seconds_per_wallet_day: f64,
     gateway_cores_for_40_million_wallets: f64,
-    /// Of one operator, together with generating the outputs.
+    /// Of one operator, together with generating the outputs, and without recovering their tags.
     table_build_cpu_seconds: f64,
 }
 
@@ -194,7 +194,7 @@ fn sync_wallets(day: &Day, wallet_count: usize) -> Result<Session<'_>> {
     };
     let manifests = session.run_exchanges((0..wallet_count).map(create_exchange))?;
     let exchanges = (manifests.iter().zip(session.find_rows(day, &manifests)?))
-        .map(|(manifest, row_indexes)| manifest.fetch_note_rows(&row_indexes, Capacity::Batch(32)));
+        .map(|(manifest, row_indexes)| manifest.fetch_note_rows(&row_indexes, Capacity::Batch(16)));
     for (rows, keys) in session.run_exchanges(exchanges)?.iter().zip(&day.tag_keys) {
         let outputs = rows.values().flatten().flat_map(|slice| &slice.outputs);
         let found_keys: Vec<_> = outputs

@@ -83,7 +83,7 @@ pub fn list_record_targets() -> Vec<Target> {
         );
         target.with_cost(20)
     };
-    let tags_name = format!("tags-0-{}.v2", genesis.timestamp_ms / TAG_PERIOD_MS);
+    let tags_name = format!("tag-buckets-0-{}.v2", genesis.timestamp_ms / TAG_PERIOD_MS);
     ["notes-0.v2", "payer-records-0.v2", &tags_name]
         .map(create_target)
         .into()
@@ -126,12 +126,7 @@ pub fn list_targets() -> Vec<Target> {
         first_page: 0,
         closed_page_count: 0,
     });
-    let [_, _, manifest] = [
-        Scope::Window,
-        Scope::ClosedDays(Cursor::FirstLeaf(0)),
-        sync_scope,
-    ]
-    .map(|scope| {
+    let [_, manifest] = [Scope::ClosedDays(Cursor::FirstLeaf(0)), sync_scope].map(|scope| {
         operators
             .run_exchange(0, request_manifest(scope), rng, &mut record_call)
             .unwrap()

@@ -269,7 +269,7 @@ async fn computes_no_answers_beyond_the_buffer_of_a_client_that_does_not_receive
         table: TableId::Pages,
         span_index: 0,
     };
-    // Each answer has 4.26 MB.
+    // Each answer has 4.22 MB.
     let request = PeerRequest {
         key: create_key(0),
         task: PeerTask::Answer(span, Shape::Batch(BatchSize::Rows512)),
@@ -293,6 +293,6 @@ async fn computes_no_answers_beyond_the_buffer_of_a_client_that_does_not_receive
         let unsent_bytes = gateway.get_metric("unsent_bytes").await.unwrap();
         // The limit, one answer beyond it, and one whose reservation is about to end.
         assert!(unsent_bytes < 20.0 * MIB, "unsent_bytes={unsent_bytes}");
-        assert_eq!(response.next().await.unwrap().unwrap().len(), 520 * 8192);
+        assert_eq!(response.next().await.unwrap().unwrap().len(), 515 * 8192);
     }
 }

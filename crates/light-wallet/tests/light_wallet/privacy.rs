@@ -27,7 +27,7 @@ use crate::{
 
 const POLL_COUNT: u32 = 8;
 /// A sync receives the tables of this many batches whole.
-const SMALL_BATCH_COUNT: usize = 30;
+const SMALL_BATCH_COUNT: usize = 12;
 /// A sync queries the note table of this many batches.
 const LARGE_BATCH_COUNT: usize = 84;
 
@@ -262,7 +262,7 @@ async fn background_sync_of_a_small_table_shows_no_payment() {
     compare_reads(Read::BackgroundSync, SMALL_BATCH_COUNT).await;
 }
 
-/// The smallest batch query, which holds 8 rows at best, would show these payments.
+/// A query for only 8 rows would show these payments.
 #[tokio::test(start_paused = true)]
 async fn sync_has_spare_capacity_for_note_rows() {
     let world = World::start().await;

@@ -136,7 +136,9 @@ impl ManifestCall {
             && count_rows(contents) <= MAX_SPAN_COUNT * u64::from(geometry.span_row_count)
             && contents.tag_tables.iter().all(|table| {
                 let span_count = table.info.row_count.div_ceil(geometry.span_row_count);
-                table.info.is_valid() && (1..=MAX_SPAN_COUNT).contains(&span_count.into())
+                table.info.is_valid(table.hasher())
+                    && u32::from(table.distance_bit_count) <= u32::BITS
+                    && (1..=MAX_SPAN_COUNT).contains(&span_count.into())
             })
     }
 }
@@ -242,8 +244,8 @@ impl Manifest {
         self.attested.contents.is_complete
     }
 
-    /// Returns the cursor after every tag table has been read, or `None` for [`Scope::Window`].
-    pub fn next_cursor(&self) -> Option<Cursor> {
+    /// Returns the cursor after every tag table has been read.
+    pub fn next_cursor(&self) -> Cursor {
         self.attested.contents.next_cursor
     }
 

@@ -1,8 +1,12 @@
 //! Assigns the rows of a read to queries, and solves the equations of a batch answer.
 
-use std::{collections::BTreeSet, ops::Range};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
 
-use shardnote_protocol::digest::Digest;
+use rand::{Rng, RngExt};
 
 use crate::{
     shape::{BatchSize, Layout, MAX_SLOT_COUNT, Shape, WORD_RUN_COUNT},
@@ -14,16 +18,15 @@ use crate::{
 pub enum Capacity {
     /// Plain queries with this many slots each, between 1 and 64.
     Plain(usize),
-    /// The smallest batch query for at least this many rows in which the rows fit, or else
-    /// several for 512 rows.
+    /// The smallest batch query for at least this many rows that holds the rows of each span, or
+    /// else several for 512 rows.
     Batch(usize),
 }
 
 /// A row that a query selects.
 #[derive(Clone, Copy)]
 pub(super) struct Target {
-    /// Counts from the start of the span.
-    pub row_offset: usize,
+    pub row_index: u64,
     pub sum_index: usize,
 }
 
@@ -36,72 +39,97 @@ pub(super) struct PlannedQuery {
     pub targets: Vec<Target>,
 }
 
-/// Returns the queries that read `row_indexes`. Every span gets the same number of queries of the
-/// same shape, so the calls show only how large a query the fullest span needs.
-pub(super) fn plan_queries(
-    manifest_digest: Digest,
+pub(super) fn list_spans(tables: &TableSequence) -> impl Iterator<Item = (u32, Range<u64>)> {
+    (0..).map_while(|index| Some((index, tables.get_span_rows(index)?)))
+}
+
+impl Shape {
+    /// Tells whether a span with `rows` is no larger than the answer.
+    pub(super) fn is_sent_whole(self, rows: &Range<u64>) -> bool {
+        rows.end - rows.start <= self.answer_row_count() as u64
+    }
+}
+
+/// Returns the shape of the queries that read `row_indexes`. It shows only how many rows the fullest span has.
+pub(super) fn select_shape(
     tables: &TableSequence,
     row_indexes: &BTreeSet<u64>,
     capacity: Capacity,
-) -> Vec<PlannedQuery> {
-    let mut shapes = BatchSize::ALL.map(Shape::Batch).to_vec();
-    let mut largest_shape = shapes.pop().expect("there are 4 sizes");
-    match capacity {
-        Capacity::Batch(row_count) => shapes.retain(|shape| shape.capacity() >= row_count),
+) -> Shape {
+    let min_row_count = match capacity {
+        Capacity::Batch(row_count) => row_count,
         Capacity::Plain(slot_count) => {
-            shapes.clear();
             let slot_count = slot_count.clamp(1, MAX_SLOT_COUNT) as u8;
-            largest_shape = Shape::Plain { slot_count };
+            return Shape::Plain { slot_count };
         }
-    }
-    let spans: Vec<_> = (0..)
-        .map_while(|index| tables.get_span_rows(index))
-        .collect();
-    let plan_shape = |shape, max_round_count| {
-        plan_rounds(
-            manifest_digest,
-            &spans,
-            row_indexes.clone(),
-            shape,
-            max_round_count,
-        )
     };
-    (shapes.into_iter().find_map(|shape| plan_shape(shape, 1)))
-        .or_else(|| plan_shape(largest_shape, usize::MAX))
-        .expect("each round assigns at least one row")
+    let does_fit = |shape: &Shape| {
+        shape.capacity() >= min_row_count
+            && list_spans(tables).all(|(_, rows)| {
+                shape.is_sent_whole(&rows) || row_indexes.range(rows).count() <= shape.capacity()
+            })
+    };
+    (BatchSize::ALL.map(Shape::Batch).into_iter().find(does_fit))
+        .unwrap_or(Shape::Batch(BatchSize::Rows512))
 }
 
-/// A round has one query for each span. Returns `None` if rows remain after `max_round_count`.
-fn plan_rounds(
-    manifest_digest: Digest,
-    spans: &[Range<u64>],
-    mut remaining_rows: BTreeSet<u64>,
+/// Returns the queries that read `row_indexes`, in *rounds* of one query for each span.
+///
+/// Rule LIGHT-4: a stripe with more rows than selections takes a second round. Random rows fill each
+/// span to the capacity for that test, so a second round is as likely for an empty read as for a full one.
+pub(super) fn plan_queries(
+    tables: &TableSequence,
+    mut row_indexes: BTreeSet<u64>,
     shape: Shape,
-    max_round_count: usize,
-) -> Option<Vec<PlannedQuery>> {
-    let mut queries = Vec::new();
-    for round in 0..max_round_count {
-        for (span_index, span_rows) in (0..).zip(spans) {
+    rng: &mut impl Rng,
+) -> Vec<PlannedQuery> {
+    let get_layout = |rows| Layout {
+        tables,
+        rows,
+        stripe_count: shape.stripe_count(),
+    };
+    let has_full_stripe = |(_, rows): (u32, Range<u64>)| {
+        let mut padded_rows = BTreeSet::from_iter(row_indexes.range(rows.clone()).copied());
+        while padded_rows.len() < shape.capacity() {
+            padded_rows.insert(rng.random_range(rows.clone()));
+        }
+        group_by_stripe(&get_layout(rows), &padded_rows)[0].1.len() > shape.selection_count()
+    };
+    let needs_second_round = list_spans(tables)
+        .filter(|(_, rows)| !shape.is_sent_whole(rows))
+        .any(has_full_stripe);
+    let (mut queries, mut round_count) = (Vec::new(), 0);
+    while round_count <= usize::from(needs_second_round) || !row_indexes.is_empty() {
+        for (span_index, span_rows) in list_spans(tables) {
             let mut query = PlannedQuery {
                 span_index,
                 span_rows: span_rows.clone(),
                 shape: None,
                 targets: Vec::new(),
             };
-            if query.row_count() > shape.answer_row_count() {
-                query.assign_rows(manifest_digest, shape, &mut remaining_rows);
-            } else if round == 0 {
-                remaining_rows.retain(|row_index| !span_rows.contains(row_index));
+            if !shape.is_sent_whole(&span_rows) {
+                query.assign_rows(&get_layout(span_rows), shape, &mut row_indexes);
+            } else if round_count == 0 {
+                row_indexes.retain(|row_index| !span_rows.contains(row_index));
             } else {
                 continue;
             }
             queries.push(query);
         }
-        if remaining_rows.is_empty() {
-            return Some(queries);
-        }
+        round_count += 1;
     }
-    None
+    queries
+}
+
+/// Returns each stripe with its rows among `row_indexes`, the fullest first.
+fn group_by_stripe(layout: &Layout, row_indexes: &BTreeSet<u64>) -> Vec<(usize, Vec<u64>)> {
+    let mut stripes = BTreeMap::<_, Vec<_>>::new();
+    for &row_index in row_indexes.range(layout.rows.clone()) {
+        (stripes.entry(layout.derive_stripe(row_index)).or_default()).push(row_index);
+    }
+    let mut stripes = Vec::from_iter(stripes);
+    stripes.sort_by_key(|(_, rows)| Reverse(rows.len()));
+    stripes
 }
 
 fn get_bit(words: &[u32], index: usize) -> u8 {
@@ -131,51 +159,39 @@ impl PlannedQuery {
         (self.span_rows.end - self.span_rows.start) as usize
     }
 
-    pub fn get_layout(&self, manifest_digest: Digest, shape: Shape) -> Layout {
+    pub fn get_layout<'a>(&self, tables: &'a TableSequence, shape: Shape) -> Layout<'a> {
         Layout {
-            manifest_digest,
+            tables,
+            rows: self.span_rows.clone(),
             stripe_count: shape.stripe_count(),
-            row_count: self.row_count(),
         }
     }
 
-    /// Moves as many of `remaining_rows` into the query as fit its stripes and keep full rank.
-    fn assign_rows(
-        &mut self,
-        manifest_digest: Digest,
-        shape: Shape,
-        remaining_rows: &mut BTreeSet<u64>,
-    ) {
+    /// Moves as many of `remaining_rows` into the query as fit its stripes and keep full rank. The
+    /// rows with the most free selections come last, when the fewest columns are independent.
+    fn assign_rows(&mut self, layout: &Layout, shape: Shape, remaining_rows: &mut BTreeSet<u64>) {
         self.shape = Some(shape);
-        let layout = self.get_layout(manifest_digest, shape);
-        let coefficients = match shape {
-            Shape::Plain { .. } => None,
-            Shape::Batch(size) => Some(size.get_coefficients()),
+        let (selection_count, mut basis) = (shape.selection_count(), Basis::default());
+        let mut add_column = |&sum_index: &usize| match shape {
+            Shape::Plain { .. } => true,
+            Shape::Batch(size) => {
+                let equations = size.get_coefficients().iter();
+                basis.insert_vector(equations.map(|words| get_bit(words, sum_index)).collect())
+            }
         };
-        let (mut stripe_loads, mut basis) = (vec![0; layout.stripe_count], Basis::default());
-        for row_index in remaining_rows.range(self.span_rows.clone()) {
-            if self.targets.len() == shape.capacity() {
-                break;
+        for (stripe, row_indexes) in group_by_stripe(layout, remaining_rows) {
+            let mut sum_indexes = stripe * selection_count..(stripe + 1) * selection_count;
+            for row_index in row_indexes {
+                if self.targets.len() < shape.capacity()
+                    && let Some(sum_index) = sum_indexes.find(&mut add_column)
+                {
+                    self.targets.push(Target {
+                        row_index,
+                        sum_index,
+                    });
+                    remaining_rows.remove(&row_index);
+                }
             }
-            let row_offset = (row_index - self.span_rows.start) as usize;
-            let rotation = layout.derive_rotation(row_offset / layout.stripe_count);
-            let stripe = (row_offset + rotation) % layout.stripe_count;
-            let sum_index = stripe * shape.selection_count() + stripe_loads[stripe];
-            let does_fit = stripe_loads[stripe] < shape.selection_count()
-                && coefficients.as_ref().is_none_or(|equations| {
-                    let column = equations.iter().map(|words| get_bit(words, sum_index));
-                    basis.insert_vector(column.collect())
-                });
-            if does_fit {
-                stripe_loads[stripe] += 1;
-                self.targets.push(Target {
-                    row_offset,
-                    sum_index,
-                });
-            }
-        }
-        for target in &self.targets {
-            remaining_rows.remove(&(self.span_rows.start + target.row_offset as u64));
         }
     }
 
@@ -185,7 +201,7 @@ impl PlannedQuery {
         for target in &self.targets {
             let stripe = target.sum_index / shape.selection_count();
             let selection = target.sum_index % shape.selection_count();
-            let run = target.row_offset / layout.stripe_count;
+            let run = layout.find_run(target.row_index);
             let word_index = run / WORD_RUN_COUNT * layout.stripe_count + stripe;
             words[selection * layout.word_count() + word_index] = 1 << (run % WORD_RUN_COUNT);
         }
@@ -227,6 +243,44 @@ impl PlannedQuery {
                     xor_into(row, &pivot_row);
                 }
             }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::SeedableRng;
+    use rand_chacha::ChaCha8Rng;
+
+    use super::*;
+    use crate::{
+        Geometry,
+        table::{PathHasher, TableInfo},
+    };
+
+    /// Rule LIGHT-4. Without the random rows, an empty read would never have a second query.
+    #[test]
+    fn a_second_query_is_as_frequent_for_an_empty_read_as_for_8_payments() {
+        let rng = &mut ChaCha8Rng::seed_from_u64(1);
+        let table = TableInfo {
+            row_count: 275_000,
+            row_size: 8192,
+            root: rng.random(),
+        };
+        let tables = TableSequence::new(Geometry::STANDARD, vec![table], 77, PathHasher::Full);
+        for row_count in [0, 2, 8] {
+            let has_second_query = |_: &usize| {
+                let rows = (0..row_count)
+                    .map(|_| rng.random_range(0..275_000))
+                    .collect();
+                plan_queries(&tables, rows, Shape::Batch(BatchSize::Rows16), rng).len() > 1
+            };
+            // 0.82% of 5,000 reads are 41, with a standard deviation of 6.4.
+            let read_count = (0..5000).filter(has_second_query).count();
+            assert!(
+                (22..=60).contains(&read_count),
+                "row_count={row_count} read_count={read_count}"
+            );
         }
     }
 }

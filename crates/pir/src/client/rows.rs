@@ -8,11 +8,12 @@ use shardnote_protocol::{digest::Digest, encoding::encode};
 use super::{
     Call, Exchange, Operators, QueryError, QueryKeys, decode_reply,
     manifest::AttestedManifest,
-    plan::{Capacity, PlannedQuery, plan_queries},
+    plan::{Capacity, PlannedQuery, list_spans, plan_queries, select_shape},
 };
 use crate::{
     manifest::{ManifestId, TableId},
     messages::{Method, QueryRequest, QueryShares, Span},
+    shape::Shape,
     table::TableSequence,
 };
 
@@ -25,6 +26,9 @@ pub(super) struct RowExchange {
     manifest_digest: Digest,
     table: TableId,
     tables: TableSequence,
+    shape: Shape,
+    /// The rows to read, until the first call plans `queries`.
+    unplanned_rows: Option<BTreeSet<u64>>,
     queries: VecDeque<PlannedQuery>,
     /// Those of the newest call, until its reply arrives.
     keys: Option<QueryKeys>,
@@ -50,7 +54,9 @@ impl RowExchange {
             manifest: manifest.id,
             manifest_digest: manifest.digest,
             table,
-            queries: plan_queries(manifest.digest, &tables, row_indexes, capacity).into(),
+            shape: select_shape(&tables, row_indexes, capacity),
+            unplanned_rows: Some(row_indexes.clone()),
+            queries: VecDeque::new(),
             tables,
             keys: None,
             payloads: Payloads::new(),
@@ -58,7 +64,7 @@ impl RowExchange {
     }
 
     pub fn is_sent_whole(&self) -> bool {
-        self.queries.iter().all(|query| query.shape.is_none())
+        list_spans(&self.tables).all(|(_, rows)| self.shape.is_sent_whole(&rows))
     }
 
     fn get_span(&self, query: &PlannedQuery) -> Span {
@@ -76,14 +82,13 @@ impl RowExchange {
         if answer.len() != row_count * row_size {
             return None;
         }
-        let open_row = |row_offset: usize, row: &[u8]| {
-            let row_index = query.span_rows.start + row_offset as u64;
+        let open_row = |row_index, row: &[u8]| {
             Some((row_index, self.tables.open_row(row_index, row)?.to_vec()))
         };
         let Some(shape) = query.shape else {
-            let rows = answer.chunks(row_size).enumerate();
+            let rows = query.span_rows.clone().zip(answer.chunks(row_size));
             return rows
-                .map(|(row_offset, row)| open_row(row_offset, row))
+                .map(|(row_index, row)| open_row(row_index, row))
                 .collect();
         };
         for key in keys? {
@@ -98,7 +103,7 @@ impl RowExchange {
             .targets
             .iter()
             .zip(query.solve_answer(shape, &answer)?);
-        rows.map(|(target, row)| open_row(target.row_offset, &row))
+        rows.map(|(target, row)| open_row(target.row_index, &row))
             .collect()
     }
 }
@@ -112,16 +117,19 @@ impl Exchange for RowExchange {
         operators: &Operators,
         rng: &mut impl CryptoRng,
     ) -> Result<Option<Call>, QueryError> {
+        if let Some(row_indexes) = self.unplanned_rows.take() {
+            self.queries = plan_queries(&self.tables, row_indexes, self.shape, rng).into();
+        }
         let Some(query) = self.queries.front() else {
             return Ok(None);
         };
         let (span, mut shares) = (self.get_span(query), None);
         if let Some(shape) = query.shape {
             let (keys, peers) = operators.generate_keys(rng)?;
-            let layout = query.get_layout(self.manifest_digest, shape);
+            let layout = query.get_layout(&self.tables, shape);
             let mut explicit_share = query.build_selections(&layout, shape);
             for key in &keys {
-                let peer_share = key.expand_selections(&layout, span, shape);
+                let peer_share = key.expand_selections(self.manifest_digest, &layout, span, shape);
                 for (word, peer_word) in explicit_share.iter_mut().zip(peer_share) {
                     *word ^= peer_word;
                 }
@@ -149,7 +157,8 @@ impl Exchange for RowExchange {
     }
 
     fn finish(self) -> Result<Payloads, QueryError> {
-        (self.queries.is_empty().then_some(self.payloads)).ok_or(QueryError::Incomplete)
+        let is_complete = self.unplanned_rows.is_none() && self.queries.is_empty();
+        (is_complete.then_some(self.payloads)).ok_or(QueryError::Incomplete)
     }
 }
 

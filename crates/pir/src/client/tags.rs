@@ -9,14 +9,13 @@ use super::{
 };
 use crate::{
     manifest::{TableId, TagTable},
-    table::TableSequence,
     tag_row::{Entry, GROUP_OCCURRENCE_COUNT, Lookup},
 };
 
 /// The result of one [`Lookup`].
 #[derive(Clone, Default, PartialEq, Eq)]
 pub struct Matches {
-    /// The note rows of the manifest whose fingerprint matches. About 1 lookup in 2^25 has a false
+    /// The note rows of the manifest whose fingerprint matches. About 1 lookup in 2^23 has a false
     /// match, so only a fetched output that recovers the key is a hit.
     pub row_indexes: Vec<u64>,
     /// Whether the next occurrence group can hold further rows of the manifest.
@@ -43,7 +42,7 @@ impl Manifest {
             RowExchange::new(
                 &self.attested,
                 TableId::Tags(table_index as u32),
-                TableSequence::new(self.attested.contents.geometry, vec![table.info]),
+                table.to_sequence(self.attested.contents.geometry),
                 &locations
                     .iter()
                     .map(|&(bucket_index, _)| bucket_index)
@@ -60,24 +59,31 @@ impl Manifest {
             let note_row_count = self.note_row_count();
             let search_bucket = |(bucket_index, fingerprint)| {
                 let mut payload = payloads.get(&bucket_index)?.as_slice();
-                let mut entries = Vec::<Entry>::deserialize(&mut payload).ok()?;
-                entries.retain(|entry| entry.fingerprint == fingerprint);
-                Some(self.convert_entries(table, &entries, note_row_count))
+                let entries = Vec::<Entry>::deserialize(&mut payload).ok()?.into_iter();
+                let distances = Vec::from_iter(entries.filter_map(|entry| {
+                    entry.match_fingerprint(fingerprint, table.distance_bit_count)
+                }));
+                Some(self.convert_distances(table, &distances, note_row_count))
             };
             locations.into_iter().map(search_bucket).collect()
         };
         DecodingExchange { rows, decode }
     }
 
-    fn convert_entries(&self, table: &TagTable, entries: &[Entry], note_row_count: u64) -> Matches {
+    fn convert_distances(
+        &self,
+        table: &TagTable,
+        distances: &[u64],
+        note_row_count: u64,
+    ) -> Matches {
         let end_row = table
             .end_row
             .saturating_sub(self.attested.contents.first_row);
-        let mut row_indexes: Vec<_> = (entries.iter())
-            .filter_map(|entry| end_row.checked_sub(u64::from(entry.row_distance) + 1))
+        let mut row_indexes: Vec<_> = (distances.iter())
+            .filter_map(|distance| end_row.checked_sub(distance + 1))
             .collect();
         // Later groups are older, so a group that is wholly before the manifest ends the search.
-        let has_next_group = entries.len() >= GROUP_OCCURRENCE_COUNT && !row_indexes.is_empty();
+        let has_next_group = distances.len() >= GROUP_OCCURRENCE_COUNT && !row_indexes.is_empty();
         row_indexes.retain(|&row_index| row_index < note_row_count);
         Matches {
             row_indexes,

@@ -1,24 +1,23 @@
-//! Computes an operator's answers. Queries of one span share one pass over its rows.
+//! Computes an operator's answers. Queries with one [`PassKey`] share one pass over their rows.
 
 use std::collections::{BTreeMap, VecDeque};
 
 use super::{
     Result, TableError,
     pass::{Accumulator, accumulate_chunk, start_accumulators},
-    span_rows::SpanRows,
+    runs::PassRuns,
+    span_rows::{SpanRows, TableKind},
     tables::Tables,
 };
 use crate::{
-    manifest::TableId,
     messages::Span,
     query_key::QueryKey,
-    shape::{BatchSize, Layout, MAX_SLOT_COUNT, Shape},
-    table::TableSequence,
+    shape::{BatchSize, MAX_SLOT_COUNT, Shape},
 };
 
-/// The jobs that should share one call of [`Tables::answer_jobs`]. A sync's query has 4 selections, and a
+/// The jobs that should share one call of [`Tables::answer_jobs`]. A sync's query has 2 selections, and a
 /// pass with fewer than 512 spends much of its time on reading the rows.
-pub const MAX_BATCH_JOB_COUNT: usize = 128;
+pub const MAX_BATCH_JOB_COUNT: usize = 256;
 
 /// One operator's part of a query.
 pub struct Job {
@@ -33,17 +32,26 @@ pub(super) enum Share {
     Keyed(QueryKey),
 }
 
-/// The jobs that read the same rows in the same layout.
-struct Pass {
-    rows: SpanRows,
-    layout: Layout,
-    accumulators: Vec<Accumulator>,
+/// What a queue needs to know of a valid job.
+pub struct JobInfo {
+    pub answer_size: usize,
+    /// `None` if the job needs no pass.
+    pub pass_key: Option<PassKey>,
 }
 
-enum PreparedJob {
-    Answered(Vec<u8>),
-    Pending(Box<Pass>),
+/// Equal for jobs whose spans end near each other in the same tables, and have similar sizes. So a
+/// short sync does not wait for the pass of a long one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct PassKey {
+    kind: TableKind,
+    stripe_count: usize,
+    end_span_index: u64,
+    /// The logarithm of the row count to base 8.
+    size_class: u32,
 }
+
+/// The jobs of one pass by their span, each with its index.
+type PassJobs = BTreeMap<Span, Vec<(usize, Shape, Share)>>;
 
 impl Job {
     /// Returns the rows that the job reads.
@@ -52,150 +60,123 @@ impl Job {
     }
 }
 
-fn count_whole_span_rows(rows: &SpanRows) -> Result<usize> {
-    let row_count = rows.rows.clone().count();
-    let max_row_count = Shape::Batch(BatchSize::Rows512).answer_row_count();
-    if row_count > max_row_count {
-        return Err(TableError::InvalidRequest(format!(
-            "row_count={row_count} is more than the {max_row_count} rows that are sent whole"
-        )));
-    }
-    Ok(row_count)
-}
-
 impl Tables {
     /// Returns the answer to each of `jobs`.
     pub fn answer_jobs(&self, jobs: Vec<Job>) -> Vec<Result<Vec<u8>>> {
         let mut answers = vec![Ok(Vec::new()); jobs.len()];
-        let mut passes = BTreeMap::new();
+        let (mut spans, mut passes) = (BTreeMap::new(), BTreeMap::<_, PassJobs>::new());
         for (job_index, job) in jobs.into_iter().enumerate() {
-            match self.prepare_job(job_index, job) {
-                Ok(PreparedJob::Pending(mut pass)) => {
-                    let Pass {
-                        rows,
-                        layout,
-                        accumulators,
-                    } = &mut *pass;
-                    let key = (
-                        layout.manifest_digest,
-                        layout.stripe_count,
-                        rows.table,
-                        rows.rows.start,
-                    );
-                    let accumulators = std::mem::take(accumulators);
-                    passes
-                        .entry(key)
-                        .or_insert(pass)
-                        .accumulators
-                        .extend(accumulators);
-                }
-                Ok(PreparedJob::Answered(answer)) => answers[job_index] = Ok(answer),
+            let rows = (spans.entry(job.span)).or_insert_with(|| self.resolve_span(job.span));
+            let result = (rows.as_ref().map_err(Clone::clone))
+                .and_then(|rows| Ok((self.check_job(&job, rows)?, rows)));
+            match result {
+                Ok((info, rows)) => match info.pass_key.zip(job.share) {
+                    Some((key, (shape, share))) => {
+                        let jobs = passes.entry(key).or_default().entry(job.span).or_default();
+                        jobs.push((job_index, shape, share));
+                    }
+                    None => answers[job_index] = self.read_whole_span(rows),
+                },
                 Err(error) => answers[job_index] = Err(error),
             }
         }
-        for pass in passes.into_values() {
-            let Pass {
-                rows,
-                layout,
-                accumulators,
-            } = *pass;
-            let (row_size, mut waiting) = (rows.tables.row_size(), VecDeque::from(accumulators));
-            while !waiting.is_empty() {
-                let mut started = start_accumulators(&mut waiting, row_size);
-                let result =
-                    rows.visit_chunks(self, layout.word_row_count(), |first_row, chunk| {
-                        accumulate_chunk(&layout, first_row, chunk, &mut started);
-                    });
-                for accumulator in started {
-                    let answer = &mut answers[accumulator.job_index];
-                    *answer = result.clone().map(|()| accumulator.finish(&layout));
-                }
-            }
+        for (key, jobs) in passes {
+            let rows = Vec::from_iter(jobs.keys().flat_map(|span| &spans[span]));
+            self.run_pass(key.stripe_count, &rows, jobs, &mut answers);
         }
         self.evict_excess();
         answers
     }
 
-    /// Returns the size in bytes of the answer to `job`, without a pass over the rows.
-    pub fn compute_answer_size(&self, job: &Job) -> Result<usize> {
-        let rows = self.resolve_span(job.span)?;
-        let row_count = match &job.share {
-            Some((shape, _)) => shape.answer_row_count(),
-            None => count_whole_span_rows(&rows)?,
-        };
-        Ok(row_count * rows.tables.row_size())
+    /// Checks `job`, without a pass over the rows.
+    pub fn describe_job(&self, job: &Job) -> Result<JobInfo> {
+        self.check_job(job, &self.resolve_span(job.span)?)
     }
 
-    fn resolve_span(&self, span: Span) -> Result<SpanRows> {
-        let Span {
-            manifest,
-            table,
-            span_index,
-        } = span;
-        let manifest = self.resolve_manifest(manifest)?;
-        let tables = match table {
-            TableId::Pages => manifest.contents.list_page_tables(),
-            TableId::Tags(index) => {
-                let tag_table = manifest.contents.tag_tables.get(index as usize);
-                TableSequence::new(
-                    self.geometry,
-                    tag_table.iter().map(|table| table.info).collect(),
-                )
+    fn check_job(&self, job: &Job, rows: &SpanRows) -> Result<JobInfo> {
+        let refuse = |detail| Err(TableError::InvalidRequest(detail));
+        let (row_count, row_size) = (rows.row_count(), rows.tables.row_size());
+        let Some((shape, share)) = &job.share else {
+            let max_row_count = Shape::Batch(BatchSize::Rows512).answer_row_count();
+            if row_count > max_row_count {
+                return refuse(format!(
+                    "row_count={row_count} is more than the {max_row_count} rows that are sent whole"
+                ));
             }
+            return Ok(JobInfo {
+                answer_size: row_count * row_size,
+                pass_key: None,
+            });
         };
-        let rows = tables.get_span_rows(span_index).ok_or_else(|| {
-            TableError::InvalidRequest(format!(
-                "the manifest has no rows at table={table:?} and span_index={span_index}"
-            ))
-        })?;
-        Ok(SpanRows {
-            manifest,
-            table,
-            tables,
-            rows,
+        let (slot_count, stripe_count) = (shape.selection_count(), shape.stripe_count());
+        if !(1..=MAX_SLOT_COUNT).contains(&slot_count) {
+            return refuse(format!(
+                "slot_count={slot_count} is not between 1 and {MAX_SLOT_COUNT}"
+            ));
+        }
+        let expected_count = slot_count * rows.get_layout(stripe_count).word_count();
+        if let Share::Explicit(words) = share
+            && words.len() != expected_count
+        {
+            return refuse(format!(
+                "explicit_share has word_count={}; expected {expected_count}",
+                words.len()
+            ));
+        }
+        let end_row = rows.tables.first_row + rows.rows.end;
+        Ok(JobInfo {
+            answer_size: shape.answer_row_count() * row_size,
+            pass_key: Some(PassKey {
+                kind: rows.kind,
+                stripe_count,
+                end_span_index: end_row / u64::from(self.geometry.span_row_count),
+                size_class: row_count.ilog(8),
+            }),
         })
     }
 
-    fn prepare_job(&self, job_index: usize, Job { span, share }: Job) -> Result<PreparedJob> {
-        let rows = self.resolve_span(span)?;
-        let Some((shape, share)) = share else {
-            return self.read_whole_span(&rows).map(PreparedJob::Answered);
-        };
-        let slot_count = shape.selection_count();
-        if !(1..=MAX_SLOT_COUNT).contains(&slot_count) {
-            return Err(TableError::InvalidRequest(format!(
-                "slot_count={slot_count} is not between 1 and {MAX_SLOT_COUNT}"
-            )));
+    /// `spans` are the rows of the keys of `jobs`.
+    fn run_pass(
+        &self,
+        stripe_count: usize,
+        spans: &[&SpanRows],
+        jobs: PassJobs,
+        answers: &mut [Result<Vec<u8>>],
+    ) {
+        let (runs, run_indexes) = PassRuns::new(spans, stripe_count);
+        let mut waiting = VecDeque::new();
+        for (((span, jobs), rows), run_indexes) in jobs.into_iter().zip(spans).zip(run_indexes) {
+            let (digest, layout) = (rows.manifest_digest, rows.get_layout(stripe_count));
+            waiting.extend(jobs.into_iter().map(|(job_index, shape, share)| {
+                let (words, mask_key) = match share {
+                    Share::Explicit(words) => (words, None),
+                    Share::Keyed(key) => (
+                        key.expand_selections(digest, &layout, span, shape),
+                        Some((key, digest)),
+                    ),
+                };
+                let selections = runs.move_selections(&words, &run_indexes);
+                Accumulator::new(job_index, span, shape, selections, mask_key)
+            }));
         }
-        let layout = Layout {
-            manifest_digest: rows.manifest.contents.compute_digest(),
-            stripe_count: shape.stripe_count(),
-            row_count: rows.rows.clone().count(),
-        };
-        let (selections, mask_key) = match share {
-            Share::Explicit(words) => (words, None),
-            Share::Keyed(key) => (key.expand_selections(&layout, span, shape), Some(key)),
-        };
-        let (word_count, expected_count) = (selections.len(), slot_count * layout.word_count());
-        if word_count != expected_count {
-            return Err(TableError::InvalidRequest(format!(
-                "explicit_share has word_count={word_count}; expected {expected_count}"
-            )));
+        while !waiting.is_empty() {
+            let mut started = start_accumulators(&mut waiting, spans[0].tables.row_size());
+            let result = runs.visit_chunks(self, |first_word, chunk| {
+                accumulate_chunk(stripe_count, first_word, chunk, &mut started);
+            });
+            for accumulator in started {
+                let answer = &mut answers[accumulator.job_index];
+                *answer = result.clone().map(|()| accumulator.finish());
+            }
         }
-        let accumulators = vec![Accumulator::new(
-            job_index, span, shape, selections, mask_key,
-        )];
-        Ok(PreparedJob::Pending(Box::new(Pass {
-            rows,
-            layout,
-            accumulators,
-        })))
     }
 
-    fn read_whole_span(&self, rows: &SpanRows) -> Result<Vec<u8>> {
-        let row_count = count_whole_span_rows(rows)?;
-        let mut answer = Vec::new();
-        rows.visit_chunks(self, row_count, |_, chunk| answer = chunk.concat())?;
+    fn read_whole_span(&self, span: &SpanRows) -> Result<Vec<u8>> {
+        let (mut answer, row_size) = (Vec::new(), span.tables.row_size());
+        for (end, rows) in span.list_table_rows(span.rows.clone()) {
+            let table = span.kind.load_table(self, end)?;
+            answer.extend_from_slice(&table.rows[rows.start * row_size..rows.end * row_size]);
+        }
         Ok(answer)
     }
 }

@@ -21,6 +21,8 @@ use shardnote_protocol::digest::Digest;
 const FILE_EXTENSION: &str = "v2";
 /// The extensions of the files of earlier releases, and of interrupted writes.
 const OBSOLETE_EXTENSIONS: [&str; 2] = ["v1", "tmp"];
+/// The tag tables of release 0.3.0. The notes files hold all that their successors need.
+const OBSOLETE_PREFIX: &str = "tags-";
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize)]
 pub(super) enum FileName {
@@ -54,11 +56,16 @@ impl TableDirectory {
             result => result?,
         }
         for entry in fs::read_dir(&path)? {
-            let file_path = entry?.path();
+            let entry = entry?;
+            let file_path = entry.path();
             let extension = file_path.extension().unwrap_or_default();
             if OBSOLETE_EXTENSIONS
                 .iter()
                 .any(|&obsolete| extension == obsolete)
+                || entry
+                    .file_name()
+                    .to_string_lossy()
+                    .starts_with(OBSOLETE_PREFIX)
             {
                 fs::remove_file(file_path)?;
             }
@@ -70,7 +77,7 @@ impl TableDirectory {
         let stem = match name {
             FileName::Notes { page_index } => format!("notes-{page_index}"),
             FileName::PayerRecords { page_index } => format!("payer-records-{page_index}"),
-            FileName::Tags { page_index, day } => format!("tags-{page_index}-{day}"),
+            FileName::Tags { page_index, day } => format!("tag-buckets-{page_index}-{day}"),
         };
         self.0.join(stem).with_extension(FILE_EXTENSION)
     }

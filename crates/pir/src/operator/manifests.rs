@@ -18,7 +18,7 @@ const MAX_MANIFEST_PAGE_COUNT: u64 = 1 << 15;
 struct Selection {
     pages: Range<u64>,
     tag_ranges: Vec<TagRange>,
-    next_cursor: Option<Cursor>,
+    next_cursor: Cursor,
     is_complete: bool,
 }
 
@@ -102,6 +102,7 @@ impl Tables {
             is_closed: range.is_closed,
             info: header.info,
             salt: header.salt,
+            distance_bit_count: header.distance_bit_count,
             end_row,
         })
     }
@@ -133,53 +134,39 @@ impl Tables {
             .window_end
             .div_ceil(page_size)
             .min(id.minted_page_count + 1);
-        let mut selection = match id.scope {
-            Scope::Window => {
-                let window = self.get_window_range(state, id.window_end)?;
+        let (Scope::Sync(cursor) | Scope::ClosedDays(cursor)) = id.scope;
+        let (first_page, closed_page_count) = match cursor {
+            Cursor::FirstDay(_) => (0, 0),
+            Cursor::FirstLeaf(position) => (position / page_size, 0),
+            Cursor::Pages {
+                first_page,
+                closed_page_count,
+            } => (first_page, closed_page_count),
+        };
+        let first_page = first_page.min(id.minted_page_count);
+        let closed_page_count = closed_page_count.clamp(first_page, id.minted_page_count);
+        let unread_tables = catalog.list_closed_tables(closed_page_count..id.minted_page_count);
+        let closed_tables = self.limit_closed_tables(first_page, unread_tables);
+        let mut selection =
+            if closed_tables.len() < unread_tables.len() || id.scope == Scope::ClosedDays(cursor) {
+                self.select_closed_tables(catalog, cursor, first_page, closed_tables)
+            } else {
+                let page_count = id.window_end / page_size;
+                let mut tag_ranges = catalog
+                    .list_closed_tables(closed_page_count..page_count)
+                    .to_vec();
+                tag_ranges.extend(catalog.list_open_tables(page_count));
+                tag_ranges.push(self.get_window_range(state, id.window_end)?);
                 Selection {
-                    pages: window.first_page.min(end_page)..end_page,
-                    tag_ranges: vec![window],
-                    next_cursor: None,
+                    pages: first_page..end_page,
+                    tag_ranges,
+                    next_cursor: Cursor::Pages {
+                        first_page: id.minted_page_count,
+                        closed_page_count: id.minted_page_count,
+                    },
                     is_complete: true,
                 }
-            }
-            Scope::Sync(cursor) | Scope::ClosedDays(cursor) => {
-                let (first_page, closed_page_count) = match cursor {
-                    Cursor::FirstDay(_) => (0, 0),
-                    Cursor::FirstLeaf(position) => (position / page_size, 0),
-                    Cursor::Pages {
-                        first_page,
-                        closed_page_count,
-                    } => (first_page, closed_page_count),
-                };
-                let first_page = first_page.min(id.minted_page_count);
-                let closed_page_count = closed_page_count.clamp(first_page, id.minted_page_count);
-                let unread_tables =
-                    catalog.list_closed_tables(closed_page_count..id.minted_page_count);
-                let closed_tables = self.limit_closed_tables(first_page, unread_tables);
-                if closed_tables.len() < unread_tables.len()
-                    || id.scope == Scope::ClosedDays(cursor)
-                {
-                    self.select_closed_tables(catalog, cursor, first_page, closed_tables)
-                } else {
-                    let page_count = id.window_end / page_size;
-                    let mut tag_ranges = catalog
-                        .list_closed_tables(closed_page_count..page_count)
-                        .to_vec();
-                    tag_ranges.extend(catalog.list_open_tables(page_count));
-                    tag_ranges.push(self.get_window_range(state, id.window_end)?);
-                    Selection {
-                        pages: first_page..end_page,
-                        tag_ranges,
-                        next_cursor: Some(Cursor::Pages {
-                            first_page: id.minted_page_count,
-                            closed_page_count: id.minted_page_count,
-                        }),
-                        is_complete: true,
-                    }
-                }
-            }
-        };
+            };
         let has_tags = id.payer_shard.is_none() && !selection.pages.is_empty();
         selection
             .tag_ranges
@@ -226,7 +213,7 @@ impl Tables {
         Selection {
             pages: first_page..end_page.unwrap_or(first_page),
             tag_ranges: tables.to_vec(),
-            next_cursor: Some(next_cursor),
+            next_cursor,
             is_complete: false,
         }
     }

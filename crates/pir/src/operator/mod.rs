@@ -15,6 +15,7 @@ mod pass;
 mod protocol;
 pub mod records;
 mod rows;
+mod runs;
 mod seals;
 mod source;
 mod span_rows;
@@ -24,7 +25,7 @@ mod tag_table;
 use shardnote_protocol::encoding::DecodeError;
 
 pub use self::{
-    answer::{Job, MAX_BATCH_JOB_COUNT},
+    answer::{Job, JobInfo, MAX_BATCH_JOB_COUNT, PassKey},
     files::TableDirectory,
     protocol::{OperatorIdentity, PeerAnswers, combine_answers},
     source::{EpochSource, SealedEpoch},

@@ -15,7 +15,7 @@ use crate::{
     manifest::PageInfo,
     note_row::{NoteRow, RowSlice},
     range_tree::RangeTree,
-    table::{NOTE_ROW_SIZE, get_path_size},
+    table::{NOTE_ROW_SIZE, PathHasher},
     tag_row::list_tag_days,
 };
 
@@ -156,7 +156,7 @@ pub(super) fn build_page(
         leaves,
         tree: &tree,
         capacity: NOTE_ROW_SIZE
-            - get_path_size(max_row_count as u64)
+            - PathHasher::Full.get_path_size(max_row_count as u64)
             - get_payload_size(&NoteRow::default()),
         leaf_index: 0,
         output_index: 0,
@@ -190,7 +190,7 @@ pub(super) fn build_page(
             *day_output_counts.entry(day).or_default() += u64::from(batch.output_count);
         }
     }
-    let table = Table::new(&payloads, NOTE_ROW_SIZE);
+    let table = Table::new(&payloads, NOTE_ROW_SIZE, PathHasher::Full);
     let last_leaf = leaves[leaves.len() - 1];
     let summary = PageSummary {
         info: PageInfo {

@@ -3,27 +3,35 @@
 //! A pass completes one stripe of a chunk before the next, so that the stripe's sums stay in the CPU's
 //! caches. After each *band* of stripes it adds their sums to the answers, and reuses their memory.
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, iter::repeat_n, ops::Range};
 
-use super::kernel::{BLOCK_ROW_COUNT, BlockSelection, RowSum, accumulate_rows};
+use shardnote_protocol::digest::Digest;
+
+use super::{
+    kernel::{BLOCK_ROW_COUNT, BlockSelection, RowSum, accumulate_rows},
+    runs::{Run, Selections},
+};
 use crate::{
     messages::Span,
     query_key::QueryKey,
-    shape::{Layout, Shape, WORD_RUN_COUNT},
+    shape::{Shape, WORD_RUN_COUNT},
 };
 
-/// Bounds the working memory of a pass. It holds 128 queries for 32 note rows of a full span.
+/// Bounds the working memory of a pass. It holds 256 queries for 16 note rows of a full span.
 const MAX_PASS_BYTES: usize = 176 << 20;
 /// Every batch query has an even number of selections, so the sums of a band fill whole words of coefficients.
 const BAND_STRIPE_COUNT: usize = WORD_RUN_COUNT / 2;
+
+const BLOCK_WORD_COUNT: usize = BLOCK_ROW_COUNT / WORD_RUN_COUNT;
 
 /// A job during its pass.
 pub(super) struct Accumulator {
     pub job_index: usize,
     span: Span,
     shape: Shape,
-    mask_key: Option<QueryKey>,
-    selections: Vec<u32>,
+    /// With the digest of the manifest.
+    mask_key: Option<(QueryKey, Digest)>,
+    selections: Selections,
     /// The sums of the current band, which are the answer of a plain query. Empty until the pass starts.
     sums: Vec<u8>,
     /// The answer of a batch query.
@@ -47,34 +55,30 @@ pub(super) fn start_accumulators(
         }
         byte_count += accumulator.sums.len()
             + accumulator.equations.len()
-            + size_of_val(&accumulator.selections[..]);
+            + size_of_val(&accumulator.selections.words[..]);
         started.push(accumulator);
     }
     started
 }
 
-/// Adds `chunk` to `accumulators`. `first_row` is a multiple of [`Layout::word_row_count`].
+/// Adds `chunk`, whose runs start at the word `first_word` of the pass, to `accumulators`.
 pub(super) fn accumulate_chunk(
-    layout: &Layout,
-    first_row: usize,
-    chunk: &[&[u8]],
+    stripe_count: usize,
+    first_word: usize,
+    chunk: &[Run],
     accumulators: &mut [Accumulator],
 ) {
-    let (stripe_count, row_size) = (layout.stripe_count, chunk[0].len());
-    let first_run = first_row / stripe_count;
-    let runs = chunk.chunks(stripe_count).zip(first_run..);
-    let runs = Vec::from_iter(runs.map(|(run, index)| (run, layout.derive_rotation(index))));
+    let row_size = chunk[0].rows[0].len();
     for stripe in 0..stripe_count {
-        for (runs, first_run) in runs
-            .chunks(BLOCK_ROW_COUNT)
-            .zip((first_run..).step_by(BLOCK_ROW_COUNT))
-        {
-            let block = runs.iter().map(|(run, rotation)| {
-                let offset = (stripe + stripe_count - rotation) % stripe_count;
-                run.get(offset).copied().unwrap_or_default()
+        let blocks = chunk.chunks(BLOCK_ROW_COUNT);
+        for (runs, first_word) in blocks.zip((first_word..).step_by(BLOCK_WORD_COUNT)) {
+            let block = runs.iter().map(|run| {
+                let offset = (stripe + stripe_count - run.rotation) % stripe_count;
+                run.rows.get(offset).copied().unwrap_or_default()
             });
+            let words = first_word..first_word + runs.len().div_ceil(WORD_RUN_COUNT);
             let sums = (accumulators.iter_mut())
-                .flat_map(|job| job.list_sums(layout, row_size, first_run, stripe));
+                .flat_map(|job| job.list_sums(row_size, words.clone(), stripe));
             accumulate_rows(&Vec::from_iter(block), &mut Vec::from_iter(sums));
         }
         if (stripe + 1) % BAND_STRIPE_COUNT == 0 {
@@ -97,8 +101,8 @@ impl Accumulator {
         job_index: usize,
         span: Span,
         shape: Shape,
-        selections: Vec<u32>,
-        mask_key: Option<QueryKey>,
+        selections: Selections,
+        mask_key: Option<(QueryKey, Digest)>,
     ) -> Self {
         Self {
             job_index,
@@ -111,19 +115,31 @@ impl Accumulator {
         }
     }
 
-    /// Returns the sums of `stripe`, each with its selection of the runs from `first_run`.
+    /// Returns the sums of `stripe`, each with its selection of the runs of the pass's `block_words`.
+    /// Returns none if the job has no run there.
     fn list_sums(
         &mut self,
-        layout: &Layout,
         row_size: usize,
-        first_run: usize,
+        block_words: Range<usize>,
         stripe: usize,
     ) -> impl Iterator<Item = RowSum<'_>> {
-        let first_word = first_run / WORD_RUN_COUNT * layout.stripe_count + stripe;
+        let (stripe_count, own_words) = (self.shape.stripe_count(), &self.selections.word_indexes);
+        let shared_words =
+            block_words.start.max(own_words.start)..block_words.end.min(own_words.end);
         let sums = (self.sums.chunks_mut(row_size))
             .skip(stripe % BAND_STRIPE_COUNT * self.shape.selection_count());
-        (self.selections.chunks(layout.word_count()).zip(sums)).map(move |(words, sum)| {
-            create_row_sum(words[first_word..].iter().step_by(layout.stripe_count), sum)
+        let selections = (self.selections.words.chunks(own_words.len() * stripe_count)).take(
+            if shared_words.is_empty() {
+                0
+            } else {
+                usize::MAX
+            },
+        );
+        selections.zip(sums).map(move |(words, sum)| {
+            let words =
+                words[(shared_words.start - own_words.start) * stripe_count + stripe..].iter();
+            let zeros = repeat_n(&0, shared_words.start - block_words.start);
+            create_row_sum(zeros.chain(words.step_by(stripe_count)), sum)
         })
     }
 
@@ -140,13 +156,13 @@ impl Accumulator {
         self.sums.fill(0);
     }
 
-    pub fn finish(self, layout: &Layout) -> Vec<u8> {
+    pub fn finish(self) -> Vec<u8> {
         let mut answer = match self.shape {
             Shape::Plain { .. } => self.sums,
             Shape::Batch(_) => self.equations,
         };
-        if let Some(key) = self.mask_key {
-            key.apply_mask(layout.manifest_digest, self.span, self.shape, &mut answer);
+        if let Some((key, manifest_digest)) = self.mask_key {
+            key.apply_mask(manifest_digest, self.span, self.shape, &mut answer);
         }
         answer
     }

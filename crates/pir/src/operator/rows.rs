@@ -4,10 +4,8 @@ use std::slice::ChunksExact;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::table::{NODE_SIZE, Node, TableInfo, get_path_size, hash_children, hash_payload};
-
-/// Every row size is a multiple of this, and so of the kernel's line size.
-const ROW_SIZE_STEP: usize = 256;
+use super::kernel::LINE_SIZE;
+use crate::table::{Node, PathHasher, TableInfo};
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(super) struct Table {
@@ -17,28 +15,43 @@ pub(super) struct Table {
 
 impl Table {
     /// Builds one row of at least `min_row_size` bytes from each payload.
-    pub fn new(payloads: &[impl AsRef<[u8]>], min_row_size: usize) -> Self {
-        let path_size = get_path_size(payloads.len() as u64);
+    pub fn new(payloads: &[impl AsRef<[u8]>], min_row_size: usize, hasher: PathHasher) -> Self {
+        let (path_size, node_size) = (
+            hasher.get_path_size(payloads.len() as u64),
+            hasher.node_size(),
+        );
         let payload_sizes = payloads
             .iter()
             .map(|payload| payload.as_ref().len() + path_size);
-        let row_size =
-            (payload_sizes.fold(min_row_size, usize::max)).next_multiple_of(ROW_SIZE_STEP);
+        let row_size = (payload_sizes.fold(min_row_size, usize::max)).next_multiple_of(LINE_SIZE);
         let mut rows = vec![0; payloads.len() * row_size];
         let mut offset = row_size - path_size;
         let mut nodes = Vec::with_capacity(payloads.len());
         for (row, payload) in rows.chunks_mut(row_size).zip(payloads) {
             row[..payload.as_ref().len()].copy_from_slice(payload.as_ref());
-            nodes.push(hash_payload(&row[..offset]));
+            nodes.push(hasher.hash_node(0, nodes.len(), &row[..offset]));
         }
-        for level in 0..path_size / NODE_SIZE {
+        for level in 0..path_size / node_size {
             nodes.resize(nodes.len().next_multiple_of(2), Node::default());
             for (row_index, row) in rows.chunks_mut(row_size).enumerate() {
-                row[offset..][..NODE_SIZE].copy_from_slice(&nodes[(row_index >> level) ^ 1]);
+                let sibling = &nodes[(row_index >> level) ^ 1];
+                row[offset..][..node_size].copy_from_slice(&sibling[..node_size]);
             }
-            let pairs = nodes.as_chunks().0.iter().copied();
-            nodes = pairs.map(hash_children).collect();
-            offset += NODE_SIZE;
+            let hash_pair = |(index, [left, right]): (usize, &[Node; 2])| {
+                hasher.hash_node(
+                    level + 1,
+                    index,
+                    &[&left[..node_size], &right[..node_size]].concat(),
+                )
+            };
+            nodes = nodes
+                .as_chunks()
+                .0
+                .iter()
+                .enumerate()
+                .map(hash_pair)
+                .collect();
+            offset += node_size;
         }
         let info = TableInfo {
             row_count: payloads.len() as u32,

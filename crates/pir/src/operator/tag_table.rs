@@ -3,18 +3,19 @@
 use std::collections::BTreeSet;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use rayon::prelude::*;
 use shardnote_protocol::tag::LookupKey;
 
 use super::{note_table::PageIndex, rows::Table};
 use crate::{
-    table::TableInfo,
+    table::{PathHasher, TableInfo},
     tag_row::{Entry, GROUP_OCCURRENCE_COUNT, Lookup},
 };
 
 /// A smaller bucket would be mostly Merkle path.
 const MIN_BUCKET_ENTRY_COUNT: u64 = 32;
 /// Balances the selections of a batch query for 128 rows against its answer.
-const SQUARED_ROW_COUNT_PER_ENTRY: u64 = 1024;
+const SQUARED_ROW_COUNT_PER_ENTRY: u64 = 2200;
 
 /// What a manifest needs of a tag table.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -22,6 +23,7 @@ pub(super) struct TagHeader {
     pub days: Vec<u64>,
     pub info: TableInfo,
     pub salt: [u8; 32],
+    pub distance_bit_count: u8,
 }
 
 /// Collects the lookup keys of consecutive pages.
@@ -67,36 +69,40 @@ impl TagTableBuilder {
     }
 
     pub fn finish(mut self) -> (Table, TagHeader) {
-        self.occurrences.sort_unstable();
+        self.occurrences.par_sort_unstable();
         self.occurrences.dedup();
         let salt = self.salt_hasher.finalize().into();
         let entry_count = self.occurrences.len() as u64;
         let row_count = (entry_count * SQUARED_ROW_COUNT_PER_ENTRY).isqrt();
         let row_count = row_count.min(entry_count / MIN_BUCKET_ENTRY_COUNT).max(1) as u32;
-        let mut buckets = vec![Vec::new(); row_count as usize];
-        for occurrences in self
-            .occurrences
-            .chunk_by(|left, right| (left.0, left.1) == (right.0, right.1))
-        {
-            for (group, members) in (0..).zip(occurrences.chunks(GROUP_OCCURRENCE_COUNT)) {
+        let distance_bit_count = (u32::BITS - self.note_row_count.leading_zeros()) as u8;
+        let keys =
+            (self.occurrences).par_chunk_by(|left, right| (left.0, left.1) == (right.0, right.1));
+        let entries = keys.flat_map_iter(|occurrences| {
+            let groups = (0..).zip(occurrences.chunks(GROUP_OCCURRENCE_COUNT));
+            groups.flat_map(|(group, members)| {
                 let (day, key, _) = members[0];
                 let (bucket_index, fingerprint) =
                     Lookup { day, key, group }.locate_entry(&salt, row_count);
-                let entries = members.iter().map(|&(_, _, row_distance)| Entry {
-                    fingerprint,
-                    row_distance,
-                });
-                buckets[bucket_index as usize].extend(entries);
-            }
+                members.iter().map(move |&(_, _, row_distance)| {
+                    let entry = Entry::new(fingerprint, row_distance, distance_bit_count);
+                    (bucket_index as u32, entry)
+                })
+            })
+        });
+        let mut buckets = vec![Vec::new(); row_count as usize];
+        for (bucket_index, entry) in entries.collect_vec_list().into_iter().flatten() {
+            buckets[bucket_index as usize].push(entry);
         }
         drop(self.occurrences);
         let encode_bucket = |bucket| borsh::to_vec(&bucket).expect("writing to a Vec cannot fail");
         let payloads: Vec<_> = buckets.into_iter().map(encode_bucket).collect();
-        let table = Table::new(&payloads, 0);
+        let table = Table::new(&payloads, 0, PathHasher::from_salt(&salt));
         let header = TagHeader {
             days: self.days.into_iter().collect(),
             info: table.info,
             salt,
+            distance_bit_count,
         };
         (table, header)
     }

@@ -14,7 +14,7 @@ use shardnote_protocol::{
     genesis::Genesis,
     request::TagKey,
     settlement::{AcceptMask, BatchContents, BatchHeader, Decision},
-    tag::{Tag, TagSigningKey},
+    tag::{LookupKey, Tag, TagSigningKey},
     tree::{BatchTree, Frontier},
 };
 
@@ -96,13 +96,23 @@ impl SyntheticLedger {
 
     /// Seals `batches` in the next epoch, whose root block has `time_ms`.
     pub fn seal_batches(&mut self, time_ms: u64, batches: Vec<SyntheticBatch>) {
+        self.seal_with_keys(time_ms, batches, None);
+    }
+
+    /// Like [`Self::seal_batches`], with the `lookup_keys` of [`SealedEpoch`].
+    pub fn seal_with_keys(
+        &mut self,
+        time_ms: u64,
+        batches: Vec<SyntheticBatch>,
+        lookup_keys: Option<Vec<Vec<Option<LookupKey>>>>,
+    ) {
         let batches = batches
             .into_iter()
             .map(|batch| self.append_batch(batch))
             .collect();
         self.epoch += 1;
         self.operators.append_epoch(SealedEpoch {
-            lookup_keys: None,
+            lookup_keys,
             epoch: self.epoch,
             time_ms,
             leaf_count: self.frontier.leaf_count(),

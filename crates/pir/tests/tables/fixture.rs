@@ -137,28 +137,37 @@ impl Fixture {
 
     /// Returns the note rows that the tag tables of `manifest` list for the payee.
     pub fn find_rows(&mut self, manifest: &Manifest) -> Vec<u64> {
-        let mut row_indexes = Vec::new();
-        for (table_index, table) in manifest.tag_tables().iter().enumerate() {
-            let create_lookup = |&day| Lookup {
-                day,
-                key: derive_payee_key(day).compute_lookup_key(),
-                group: 0,
-            };
-            let mut lookups: Vec<_> = table.days.iter().map(create_lookup).collect();
-            while !lookups.is_empty() {
-                let results = self.run_exchange(manifest.look_up_tags(
-                    table_index,
-                    &lookups,
-                    Capacity::Batch(8),
-                ));
-                let mut results = results.into_iter();
-                lookups.retain_mut(|lookup| {
-                    let matches = results.next().unwrap();
-                    row_indexes.extend(matches.row_indexes);
-                    lookup.group += 1;
-                    matches.has_next_group
-                });
-            }
+        let table_indexes = 0..manifest.tag_tables().len();
+        Vec::from_iter(table_indexes.flat_map(|index| self.find_table_rows(manifest, index)))
+    }
+
+    /// Returns the payee's note rows in the newest window, ascending.
+    pub fn list_window_rows(&mut self) -> Vec<u64> {
+        let manifest = self.read_manifest(FROM_GENESIS);
+        let mut row_indexes = self.find_table_rows(&manifest, manifest.tag_tables().len() - 1);
+        row_indexes.sort_unstable();
+        row_indexes.dedup();
+        row_indexes
+    }
+
+    fn find_table_rows(&mut self, manifest: &Manifest, table_index: usize) -> Vec<u64> {
+        let (table, mut row_indexes) = (&manifest.tag_tables()[table_index], Vec::new());
+        let create_lookup = |&day| Lookup {
+            day,
+            key: derive_payee_key(day).compute_lookup_key(),
+            group: 0,
+        };
+        let mut lookups: Vec<_> = table.days.iter().map(create_lookup).collect();
+        while !lookups.is_empty() {
+            let results =
+                self.run_exchange(manifest.look_up_tags(table_index, &lookups, Capacity::Batch(8)));
+            let mut results = results.into_iter();
+            lookups.retain_mut(|lookup| {
+                let matches = results.next().unwrap();
+                row_indexes.extend(matches.row_indexes);
+                lookup.group += 1;
+                matches.has_next_group
+            });
         }
         row_indexes
     }

@@ -1,8 +1,10 @@
 //! Shapes, sizes and results of queries.
 
+use std::collections::BTreeSet;
+
 use rand::seq::index::sample;
 use shardnote_pir::{
-    Capacity, Geometry, Lookup, Method,
+    Capacity, Cursor, Geometry, Lookup, Method, Scope,
     messages::{BatchSize, QueryRequest, Shape},
     testing::{SyntheticBatch, derive_payer_ciphertext},
 };
@@ -47,16 +49,16 @@ pub fn create_rows(row_count: usize, geometry: Geometry) -> Fixture {
 
 #[test]
 fn every_shape_returns_the_selected_rows() {
-    use BatchSize::{Rows8, Rows32, Rows128, Rows512};
+    use BatchSize::{Rows16, Rows32, Rows128, Rows512};
     let mut fixture = create_rows(4500, Geometry::STANDARD);
     let manifest = fixture.read_manifest(FROM_GENESIS);
     for (row_count, capacity, expected_shape, expected_call_count) in [
         (0, Capacity::Plain(2), Shape::Plain { slot_count: 2 }, 1),
         (5, Capacity::Plain(2), Shape::Plain { slot_count: 2 }, 3),
         (20, Capacity::Plain(20), Shape::Plain { slot_count: 20 }, 1),
-        (0, Capacity::Batch(8), Shape::Batch(Rows8), 1),
-        (8, Capacity::Batch(8), Shape::Batch(Rows8), 1),
-        (9, Capacity::Batch(8), Shape::Batch(Rows32), 1),
+        (0, Capacity::Batch(8), Shape::Batch(Rows16), 1),
+        (16, Capacity::Batch(8), Shape::Batch(Rows16), 1),
+        (17, Capacity::Batch(8), Shape::Batch(Rows32), 1),
         (1, Capacity::Batch(128), Shape::Batch(Rows128), 1),
         (1100, Capacity::Batch(8), Shape::Batch(Rows512), 3),
     ] {
@@ -80,15 +82,15 @@ fn every_shape_returns_the_selected_rows() {
 
 #[test]
 fn the_calls_do_not_show_which_span_holds_the_rows() {
-    let mut fixture = create_rows(210, SMALL);
+    let mut fixture = create_rows(219, SMALL);
     let manifest = fixture.read_manifest(FROM_GENESIS);
     for (row_count, size) in [
-        (0, BatchSize::Rows8),
-        (3, BatchSize::Rows8),
-        (10, BatchSize::Rows32),
+        (0, BatchSize::Rows16),
+        (3, BatchSize::Rows16),
+        (17, BatchSize::Rows32),
     ] {
         // The last span is sent whole, so its rows take no capacity.
-        for (first_row, size) in [(0, size), (90, size), (150, size), (200, BatchSize::Rows8)] {
+        for (first_row, size) in [(0, size), (83, size), (150, size), (200, BatchSize::Rows16)] {
             let row_indexes = Vec::from_iter(first_row..first_row + row_count);
             let rows =
                 fixture.run_exchange(manifest.fetch_note_rows(&row_indexes, Capacity::Batch(8)));
@@ -158,7 +160,7 @@ fn a_repeated_lookup_key_is_found_everywhere_and_widens_no_other_query() {
         let (call, reply_size) = fixture.calls.pop().unwrap();
         call.request.len() + reply_size
     });
-    // Row sizes are multiples of 256 bytes.
+    // Row sizes are multiples of 64 bytes, and the fullest bucket sets them.
     assert!(
         repeated_size <= unrelated_size + 256,
         "{repeated_size} against {unrelated_size}"
@@ -205,7 +207,7 @@ fn rows_are_cut_at_even_indexes_and_locate_each_payer_record() {
     }
 }
 
-/// The sums of these jobs take 168 MiB, so they need two passes.
+/// The sums of these jobs take 219 MiB, so they need two passes.
 #[test]
 fn jobs_that_exceed_one_pass_get_the_answer_of_a_single_job() {
     let mut fixture = create_rows(521, Geometry::STANDARD);
@@ -216,5 +218,38 @@ fn jobs_that_exceed_one_pass_get_the_answer_of_a_single_job() {
         let jobs = (0..job_count).map(|_| query.clone().split().0);
         fixture.ledger.operators.tables.answer_jobs(jobs.collect())
     };
-    assert!(answer_jobs(12) == vec![Ok(answer_jobs(1).remove(0).unwrap()); 12]);
+    assert!(answer_jobs(40) == vec![Ok(answer_jobs(1).remove(0).unwrap()); 40]);
+}
+
+/// All 4 operators must compute the same answer, whichever other jobs share their passes.
+#[test]
+fn jobs_of_different_cursors_and_windows_share_a_pass_and_get_their_own_answers() {
+    let geometry = Geometry {
+        page_depth: 3,
+        ..Geometry::STANDARD
+    };
+    let mut fixture = create_rows(9000, geometry);
+    for (first_leaf, capacity) in [(0, 16), (70, 32), (700, 16), (9000, 16), (4000, 128)] {
+        for capacity in [Capacity::Batch(capacity), Capacity::Plain(1)] {
+            fixture.seal_payment(2);
+            let manifest = fixture.read_manifest(Scope::Sync(Cursor::FirstLeaf(first_leaf)));
+            let last_row = manifest.note_row_count() - 1;
+            let rows = fixture.run_exchange(manifest.fetch_note_rows(&[last_row], capacity));
+            let last_slice = rows[&last_row].last().unwrap();
+            assert_eq!(
+                last_slice.position,
+                fixture.ledger.frontier.leaf_count() - 1
+            );
+        }
+    }
+    let calls = fixture.calls.iter();
+    let queries = calls.filter(|(call, _)| call.method == Method::Query);
+    let list_jobs = || {
+        (queries.clone()).map(|(call, _)| decode::<QueryRequest>(&call.request).unwrap().split().0)
+    };
+    let tables = &fixture.ledger.operators.tables;
+    let keys = list_jobs().map(|job| tables.describe_job(&job).unwrap().pass_key);
+    assert_eq!(BTreeSet::from_iter(keys).len(), 2);
+    let single_answers = list_jobs().flat_map(|job| tables.answer_jobs(vec![job]));
+    assert!(single_answers.eq(tables.answer_jobs(list_jobs().collect())));
 }

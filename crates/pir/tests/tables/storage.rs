@@ -170,7 +170,12 @@ fn a_restart_resumes_after_the_stored_pages_and_removes_obsolete_files() {
     let ledger = StoredLedger::new();
     scrub_pages(&ledger.start_tables(CACHE_BYTES));
     let files = read_files(&ledger.path());
-    for name in ["note-rows-0.v1", "page-summary-0.v1", "interrupted.tmp"] {
+    for name in [
+        "note-rows-0.v1",
+        "page-summary-0.v1",
+        "interrupted.tmp",
+        "tags-1-20000.v2",
+    ] {
         fs::write(ledger.path().join(name), "obsolete").unwrap();
     }
     let tables = ledger.open_tables(CACHE_BYTES);

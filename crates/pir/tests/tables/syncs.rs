@@ -59,7 +59,7 @@ fn run_sync(
             frontier,
         ));
         payments.extend(fixture.find_payments(&manifest, frontier));
-        *cursor = manifest.next_cursor().unwrap();
+        *cursor = manifest.next_cursor();
         if manifest.is_complete() || manifest.tag_tables().is_empty() {
             return (payments, manifest_count);
         }
@@ -142,7 +142,7 @@ fn a_restore_starts_at_the_page_of_its_first_leaf_and_reads_each_closed_table_on
                 .iter()
                 .flat_map(|table| table.days.clone()),
         );
-        cursor = manifest.next_cursor().unwrap();
+        cursor = manifest.next_cursor();
     }
     // The first page of `first_day` closes the table of the day before.
     assert_eq!(days, Vec::from_iter(first_day - 1..first_day + 7));
@@ -167,21 +167,13 @@ fn an_open_day_has_two_tag_tables_and_the_window_follows_them() {
 fn a_window_holds_the_pages_of_the_last_30_epochs() {
     let mut fixture = Fixture::new(1, SMALL);
     (0..50).for_each(|_| drop(fixture.seal_payment(2)));
-    let (manifest, frontier) = (
-        fixture.read_manifest(Scope::Window),
-        fixture.ledger.frontier.clone(),
-    );
-    assert_eq!(
-        (manifest.leaf_range(), manifest.next_cursor()),
-        (16..50, None)
-    );
-    assert_eq!(fixture.find_payments(&manifest, &frontier).len(), 34);
+    assert_eq!(fixture.list_window_rows(), Vec::from_iter(4..13));
 }
 
 #[test]
 fn an_empty_ledger_has_a_complete_manifest_without_tables() {
     let mut fixture = Fixture::new(1, Geometry::STANDARD);
-    assert!(fixture.read_manifest(Scope::Window).tag_tables().is_empty());
+    assert!(fixture.read_manifest(FROM_GENESIS).tag_tables().is_empty());
     fixture.assert_all_found();
 }
 
@@ -242,10 +234,8 @@ fn a_wrong_clock_hides_no_payment_and_does_not_lengthen_later_restores() {
         fixture.now_ms = start_ms + day_offset * DAY_MS;
         (0..8).for_each(|_| drop(fixture.seal_payment(2)));
         let leaf_count = fixture.ledger.frontier.leaf_count();
-        assert_eq!(
-            fixture.read_manifest(Scope::Window).leaf_range(),
-            leaf_count - 8..leaf_count
-        );
+        let page_count = leaf_count / 4;
+        assert_eq!(fixture.list_window_rows(), [page_count - 2, page_count - 1]);
         fixture.assert_all_found();
     }
     let scope = Scope::Sync(Cursor::FirstLeaf(24));

@@ -16,7 +16,7 @@ use crate::{
         source::PreparedLeaf,
         tag_table::{TagHeader, TagTableBuilder},
     },
-    table::{PAYER_ROW_RECORD_COUNT, PAYER_ROW_SIZE},
+    table::{PAYER_ROW_RECORD_COUNT, PAYER_ROW_SIZE, PathHasher},
 };
 
 /// The sections of a notes file and of a tags file, which has only the first two.
@@ -303,6 +303,6 @@ impl Tables {
             .chunks(PAYER_ROW_RECORD_COUNT)
             .map(<[_]>::as_flattened)
             .collect();
-        Ok(Table::new(&payloads, PAYER_ROW_SIZE))
+        Ok(Table::new(&payloads, PAYER_ROW_SIZE, PathHasher::Full))
     }
 }
