@@ -3,13 +3,13 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use futures::{FutureExt, StreamExt, TryFutureExt, stream};
+use futures::{FutureExt, Stream, StreamExt, TryFutureExt, stream};
 use shardnote_api::ApiError;
 use shardnote_api::proto::Payload;
 use shardnote_pir::operator::records::{
-    Cohort, MAX_COHORT_SLOT_COUNT, MemberReply, OWN_SOURCE_INDEX, RecentLedger,
+    Cohort, CohortSources, MAX_COHORT_SLOT_COUNT, MemberReply, OWN_SOURCE_INDEX, RecentLedger,
 };
-use shardnote_pir::{RecordReply, RecordRequest};
+use shardnote_pir::{MAX_STREAM_EPOCH_COUNT, RecordReply, RecordRequest, TableAnswer};
 use tokio::sync::mpsc::{self, error::TrySendError};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
@@ -74,24 +74,46 @@ impl CohortRunner {
         }
     }
 
-    /// The slots stay reserved until the cohort ends, because its passes include the members that left.
-    async fn run_cohort(self: Arc<Self>, members: Vec<NewMember>, slot_count: usize) {
-        let (epoch, started_at) = (self.state.epoch, Instant::now());
-        let (requests, _reservations): (Vec<_>, Vec<_>) = (members.into_iter())
-            .map(|member| ((member.request, member.replies), member.reservation))
-            .unzip();
-        let (mut cohort, own_shares, peer_requests) = Cohort::new(requests, slot_count, epoch);
-        let peer_streams = (peer_requests.iter())
-            .map(|request| self.peers.open_stream(request).try_flatten_stream().boxed());
+    /// Returns the messages of all `sources`, each with the index of its source. `None` stands for
+    /// the end of a source's stream.
+    fn open_sources(
+        self: &Arc<Self>,
+        (own_shares, peer_requests): CohortSources,
+    ) -> impl Stream<Item = (usize, Option<Option<TableAnswer>>)> + Unpin + use<> {
+        let peer_streams = peer_requests.into_iter().map(|request| {
+            let runner = self.clone();
+            let open_stream = async move { runner.peers.open_stream(&request).await };
+            open_stream.try_flatten_stream().boxed()
+        });
         let sources = [self.passes.stream_answers(own_shares)]
             .into_iter()
             .chain(peer_streams);
-        // `None` stands for the end of a source's stream.
-        let mut messages = stream::select_all(sources.enumerate().map(|(index, source)| {
+        stream::select_all(sources.enumerate().map(|(index, source)| {
             let source = source.map(Result::ok).chain(stream::iter([None]));
             source.map(move |message| (index, message))
-        }));
-        while cohort.member_count() > 0 {
+        }))
+    }
+
+    /// The slots stay reserved until the cohort ends or replaces its sources, because its passes
+    /// include the members that left.
+    async fn run_cohort(self: Arc<Self>, members: Vec<NewMember>, slot_count: usize) {
+        let (epoch, started_at) = (self.state.epoch, Instant::now());
+        let (requests, mut reservations): (Vec<_>, Vec<_>) = (members.into_iter())
+            .map(|member| {
+                let reservation = Arc::new(member.reservation);
+                (
+                    (member.request, (member.replies, reservation.clone())),
+                    reservation,
+                )
+            })
+            .unzip();
+        let (mut cohort, sources) = Cohort::new(requests, slot_count, epoch);
+        let mut messages = self.open_sources(sources);
+        while cohort.member_count() > 0 && started_at.elapsed() < epoch * MAX_STREAM_EPOCH_COUNT {
+            if let Some(sources) = cohort.replace_sparse_sources(started_at.elapsed()) {
+                messages = self.open_sources(sources);
+                reservations.retain(|reservation| Arc::strong_count(reservation) > 1);
+            }
             let check_count = match cohort.is_waiting_for_mint() {
                 true => MINT_CHECKS_PER_EPOCH,
                 false => TIMEOUT_CHECKS_PER_EPOCH,
@@ -117,7 +139,7 @@ impl CohortRunner {
                 next = messages.next().now_or_never().flatten();
             }
             let ledger = self.state.read_ledger();
-            cohort.send_replies(&ledger, started_at.elapsed(), |sender, reply| {
+            cohort.send_replies(&ledger, started_at.elapsed(), |(sender, _), reply| {
                 self.send_reply(&ledger, sender, reply)
             });
         }

@@ -22,7 +22,8 @@ use super::{Fault, MemoryOperators};
 use crate::{
     RecordReader, RecordReply, RecordRequest,
     operator::records::{
-        Cohort, CohortShares, MemberReply, RecentLedger, SealedBatch, TableBuilder, answer_cohorts,
+        Cohort, CohortShares, CohortSources, MemberReply, RecentLedger, SealedBatch, TableBuilder,
+        answer_cohorts,
     },
 };
 
@@ -36,6 +37,7 @@ pub struct MemoryRecords {
 /// One cohort of an entry gateway. Its members are numbered in the order of their requests.
 pub struct MemoryCohort {
     cohort: Cohort<usize>,
+    entry_index: usize,
     /// Of each source: its operator's index, its shares, and a leaf of its next table.
     sources: Vec<(usize, CohortShares, u64)>,
     expired_members: Vec<usize>,
@@ -118,30 +120,48 @@ impl MemoryRecords {
         let slot_count = requests[0].count_slots().expect("the request is valid");
         let (requests, expired): (Vec<_>, Vec<_>) = (requests.into_iter().zip(0..))
             .partition(|(request, _)| self.ledger.can_start_stream(request));
-        let (cohort, own_shares, peer_requests) = Cohort::new(requests, slot_count, self.epoch);
-        let peer_shares = peer_requests.iter().map(|request| {
-            let mut identities = operators.identities().iter().enumerate();
-            let (index, identity) = identities
-                .find(|(_, identity)| identity.public_key() == request.queries[0].1.operator_key)
-                .expect("the request names an operator");
-            (
-                index,
-                identity.open_cohort(request).expect("the request is valid"),
-            )
-        });
-        let sources = [(entry_index, own_shares)].into_iter().chain(peer_shares);
+        let (cohort, sources) = Cohort::new(requests, slot_count, self.epoch);
         MemoryCohort {
             cohort,
-            sources: Vec::from_iter(sources.map(|(index, shares)| {
-                let position = shares.first_position();
-                (index, shares, position)
-            })),
+            entry_index,
+            sources: open_sources(operators, entry_index, sources),
             expired_members: Vec::from_iter(expired.into_iter().map(|(_, index)| index)),
         }
     }
 }
 
+fn open_sources(
+    operators: &MemoryOperators,
+    entry_index: usize,
+    (own_shares, peer_requests): CohortSources,
+) -> Vec<(usize, CohortShares, u64)> {
+    let peer_shares = peer_requests.iter().map(|request| {
+        let mut identities = operators.identities().iter().enumerate();
+        let (index, identity) = identities
+            .find(|(_, identity)| identity.public_key() == request.queries[0].1.operator_key)
+            .expect("the request names an operator");
+        (
+            index,
+            identity.open_cohort(request).expect("the request is valid"),
+        )
+    });
+    let sources = [(entry_index, own_shares)].into_iter().chain(peer_shares);
+    Vec::from_iter(sources.map(|(index, shares)| {
+        let position = shares.first_position();
+        (index, shares, position)
+    }))
+}
+
 impl MemoryCohort {
+    /// Returns the slots that all operators together answer from each table.
+    pub fn count_answered_slots(&self) -> usize {
+        (self
+            .sources
+            .iter()
+            .map(|(_, shares, _)| shares.total_slot_count()))
+        .sum()
+    }
+
     /// Answers the new tables, and returns the replies that are due at `now` after the cohort's start.
     pub fn take_replies(
         &mut self,
@@ -149,6 +169,9 @@ impl MemoryCohort {
         operators: &MemoryOperators,
         now: Duration,
     ) -> Vec<(usize, MemberReply)> {
+        if let Some(sources) = self.cohort.replace_sparse_sources(now) {
+            self.sources = open_sources(operators, self.entry_index, sources);
+        }
         for (source_index, (operator_index, shares, position)) in
             self.sources.iter_mut().enumerate()
         {

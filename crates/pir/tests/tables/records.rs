@@ -344,6 +344,39 @@ fn failed_operator_is_named() {
 }
 
 #[test]
+fn members_that_a_failed_peer_ended_leave_the_passes_and_the_others_miss_no_record() {
+    let mut world = World::new(8);
+    let batches = [(); 2].map(|()| world.create_batch(2));
+    let keys = Vec::from_iter(batches.iter().flat_map(|batch| batch.lookup_keys[0]));
+    // Only the last member does not name operator 4.
+    let (mut waits, requests): (Vec<_>, Vec<_>) = ([1, 1, 0].into_iter())
+        .map(|offset| {
+            let reader = world.chains.create_reader(HOME_SHARD);
+            let peers = world.operators.select_peers(offset);
+            let (query, request) =
+                (reader.create_request(keys.clone(), &peers, &mut world.rng)).unwrap();
+            (Wait { reader, query }, request)
+        })
+        .unzip();
+    let mut cohort = world.start_cohort(requests);
+    world.operators.set_fault(4, Some(Fault::Unreachable));
+    // The first table is answered before the sources are replaced, and minted afterward.
+    world.seal_batches(EPOCH_MS, &batches[..1]);
+    world.take_replies(&mut cohort, 1000);
+    let mut replies = world.take_replies(&mut cohort, 300);
+    assert_eq!(cohort.count_answered_slots(), 3 * 4 * 2);
+    world.seal_batches(EPOCH_MS, &batches[1..]);
+    world.mint_seal();
+    replies.extend(world.take_replies(&mut cohort, 500));
+    assert_eq!(cohort.count_answered_slots(), 4 * 2);
+    let Some((2, Ok(RecordReply::Update(update)))) = replies.pop() else {
+        panic!("the last reply is not an update of the remaining member");
+    };
+    let expected = batches.map(|batch| batch.outputs[0].ephemeral_key);
+    assert_eq!(waits[2].read_outputs(*update), expected);
+}
+
+#[test]
 fn stream_cannot_start_before_the_kept_tables() {
     let mut world = World::new(6);
     let reader = world.chains.create_reader(HOME_SHARD);

@@ -4,7 +4,7 @@
 //! operator that one of its *members* has named as a peer. So operators exchange one message for
 //! each table, not one for each wallet. A source that fails affects only the members that named it.
 
-use std::{collections::VecDeque, time::Duration};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use shardnote_protocol::chain::ShardId;
 
@@ -13,7 +13,7 @@ use super::{
     shares::CohortShares,
 };
 use crate::{
-    messages::{PEER_COUNT, PeerFailure},
+    messages::{PEER_COUNT, PeerFailure, SealedKey},
     records::{
         format::TableHeader,
         messages::{CohortRequest, RecordReply, RecordRequest, TableAnswer},
@@ -46,14 +46,18 @@ struct Source {
     positions: Vec<u64>,
     /// Consecutive answers, each with its arrival time.
     answers: VecDeque<(TableAnswer, Duration)>,
-    /// `None` until the stream has started, which can take a new connection.
-    last_message_at: Option<Duration>,
+    /// False until the stream has started, which can take a new connection.
+    has_started: bool,
+    /// Starts as the time at which the stream is opened.
+    last_message_at: Duration,
     has_failed: bool,
 }
 
 struct Member<T> {
     recipient: T,
     shard: ShardId,
+    explicit_share: Arc<[u8]>,
+    peers: [SealedKey; PEER_COUNT],
     /// For the entry gateway and each peer: the source, and the member's index among its queries.
     shares: [(usize, usize); 1 + PEER_COUNT],
     /// The last checkpoint that the wallet has been sent.
@@ -73,64 +77,87 @@ pub struct Cohort<T> {
     slot_count: usize,
     sources: Vec<Source>,
     members: Vec<Member<T>>,
+    /// The last time at which more than half of the sources' queries had a member.
+    dense_at: Duration,
 }
 
+/// The shares of the entry gateway, and the request for each further source.
+pub type CohortSources = (CohortShares, Vec<CohortRequest>);
+
 impl<T> Cohort<T> {
-    /// `requests` must have `slot_count` slots each. Also returns the shares of the entry gateway, and
-    /// the request for each further source.
+    /// `requests` must have `slot_count` slots each.
     pub fn new(
-        mut requests: Vec<(RecordRequest, T)>,
+        requests: Vec<(RecordRequest, T)>,
         slot_count: usize,
         epoch: Duration,
-    ) -> (Self, CohortShares, Vec<CohortRequest>) {
-        requests.sort_by_key(|(request, _)| request.next_position);
-        let (mut members, mut explicit_shares) = (Vec::new(), Vec::new());
-        let mut peer_requests = Vec::<CohortRequest>::new();
-        for (request, recipient) in requests {
-            let mut shares = [(OWN_SOURCE_INDEX, members.len()); _];
-            for (share, key) in shares[1..].iter_mut().zip(request.peers) {
+    ) -> (Self, CohortSources) {
+        let members = requests.into_iter().map(|(request, recipient)| Member {
+            recipient,
+            shard: request.shard,
+            explicit_share: request.explicit_share.into(),
+            peers: request.peers,
+            shares: Default::default(),
+            checkpoint: CheckpointId {
+                height: request.height,
+                counts: request.counts,
+            },
+            next_position: request.next_position,
+            unminted_answers: VecDeque::new(),
+            last_reply_at: None,
+        });
+        let mut cohort = Self {
+            epoch,
+            slot_count,
+            sources: Vec::new(),
+            members: members.collect(),
+            dense_at: Duration::ZERO,
+        };
+        let sources = cohort.open_sources(Duration::ZERO);
+        (cohort, sources)
+    }
+
+    /// Returns new sources for only the remaining members, once half of the members have been gone
+    /// for half an epoch. Otherwise the failure of one operator would double the passes of the others,
+    /// which answer the departed members both here and in their new cohorts.
+    pub fn replace_sparse_sources(&mut self, now: Duration) -> Option<CohortSources> {
+        let is_sparse = 2 * self.members.len() <= self.sources[OWN_SOURCE_INDEX].positions.len();
+        (is_sparse && !self.members.is_empty() && now >= self.dense_at + self.epoch / 2)
+            .then(|| self.open_sources(now))
+    }
+
+    fn open_sources(&mut self, now: Duration) -> CohortSources {
+        self.members.sort_by_key(|member| member.next_position);
+        let (mut peer_requests, mut explicit_shares) = (Vec::<CohortRequest>::new(), Vec::new());
+        for member in &mut self.members {
+            member.shares[0] = (OWN_SOURCE_INDEX, explicit_shares.len());
+            explicit_shares.push((member.next_position, member.explicit_share.clone()));
+            for (share, key) in member.shares[1..].iter_mut().zip(member.peers) {
                 let index = (peer_requests.iter())
                     .position(|other| other.queries[0].1.operator_key == key.operator_key)
                     .unwrap_or(peer_requests.len());
                 if index == peer_requests.len() {
                     peer_requests.push(CohortRequest {
-                        slot_count: slot_count as u8,
+                        slot_count: self.slot_count as u8,
                         queries: Vec::new(),
                     });
                 }
                 let queries = &mut peer_requests[index].queries;
                 *share = (1 + index, queries.len());
-                queries.push((request.next_position, key));
+                queries.push((member.next_position, key));
             }
-            explicit_shares.push((request.next_position, request.explicit_share));
-            members.push(Member {
-                recipient,
-                shard: request.shard,
-                shares,
-                checkpoint: CheckpointId {
-                    height: request.height,
-                    counts: request.counts,
-                },
-                next_position: request.next_position,
-                unminted_answers: VecDeque::new(),
-                last_reply_at: None,
-            });
         }
-        let own_positions = Vec::from_iter(members.iter().map(|member| member.next_position));
+        let own_positions = Vec::from_iter(self.members.iter().map(|member| member.next_position));
         let peer_positions = (peer_requests.iter())
             .map(|request| Vec::from_iter(request.queries.iter().map(|(position, _)| *position)));
         let sources = [own_positions].into_iter().chain(peer_positions);
-        let cohort = Self {
-            epoch,
-            slot_count,
-            sources: Vec::from_iter(sources.map(|positions| Source {
-                positions,
-                ..Source::default()
-            })),
-            members,
-        };
-        let shares = CohortShares::from_explicit_shares(slot_count, explicit_shares);
-        (cohort, shares, peer_requests)
+        self.sources = Vec::from_iter(sources.map(|positions| Source {
+            positions,
+            last_message_at: now,
+            ..Source::default()
+        }));
+        self.dense_at = now;
+        let shares = CohortShares::from_explicit_shares(self.slot_count, explicit_shares);
+        (shares, peer_requests)
     }
 
     pub fn member_count(&self) -> usize {
@@ -150,7 +177,7 @@ impl<T> Cohort<T> {
         now: Duration,
     ) {
         let source = &mut self.sources[source_index];
-        source.last_message_at = Some(now);
+        (source.has_started, source.last_message_at) = (true, now);
         let Some(answer) = answer else { return };
         let header = &answer.header;
         let query_count = (source.positions).partition_point(|&first| first < header.end_position);
@@ -180,10 +207,7 @@ impl<T> Cohort<T> {
             let failure = member.combine_answers(sources, self.slot_count, self.epoch, now);
             // The first reply tells the wallet that all 4 operators have started.
             let has_started = member.last_reply_at.is_some()
-                || failure.is_none()
-                    && sources
-                        .iter()
-                        .all(|source| source.last_message_at.is_some());
+                || failure.is_none() && sources.iter().all(|source| source.has_started);
             let reply = has_started
                 .then(|| member.take_reply(ledger, self.epoch, now))
                 .flatten();
@@ -193,6 +217,9 @@ impl<T> Cohort<T> {
                 send(&member.recipient, reply) && has_successor
             })
         });
+        if 2 * self.members.len() > self.sources[OWN_SOURCE_INDEX].positions.len() {
+            self.dense_at = now;
+        }
         let positions = self.members.iter().map(|member| member.next_position);
         let min_position = positions.min().unwrap_or(u64::MAX);
         for source in &mut self.sources {
@@ -313,8 +340,7 @@ fn find_failure(
         return Some(Err(EntryFailure));
     }
     let is_silent = |peer: &Source, percentage: u32| {
-        peer.has_failed
-            || now >= peer.last_message_at.unwrap_or_default() + epoch * percentage / 100
+        peer.has_failed || now >= peer.last_message_at + epoch * percentage / 100
     };
     let peer_index = peers.iter().zip(peer_times).position(|(peer, time)| {
         let is_late = own_time.as_ref().is_some_and(is_overdue);

@@ -15,7 +15,7 @@ mod table;
 mod ticks;
 
 pub use self::{
-    cohort::{Cohort, EntryFailure, MemberReply, OWN_SOURCE_INDEX},
+    cohort::{Cohort, CohortSources, EntryFailure, MemberReply, OWN_SOURCE_INDEX},
     recent::RecentLedger,
     shares::{CohortShares, MAX_COHORT_SLOT_COUNT, answer_cohorts},
     table::RecordTable,

@@ -1,5 +1,7 @@
 //! Computes one operator's answers to standing queries.
 
+use std::sync::Arc;
+
 use super::table::RecordTable;
 use crate::{
     operator::{
@@ -26,7 +28,7 @@ pub struct CohortShares {
 
 struct Share {
     first_position: u64,
-    selections: Vec<u8>,
+    selections: Arc<[u8]>,
     /// An entry gateway does not mask its answers.
     mask_key: Option<QueryKey>,
 }
@@ -90,8 +92,8 @@ impl OperatorIdentity {
             Share {
                 first_position: *first_position,
                 selections: match &mask_key {
-                    Some(key) => key.expand_record_selections(slot_count),
-                    None => vec![0; slot_count * SELECTION_SIZE],
+                    Some(key) => key.expand_record_selections(slot_count).into(),
+                    None => vec![0; slot_count * SELECTION_SIZE].into(),
                 },
                 mask_key,
             }
@@ -105,7 +107,7 @@ impl OperatorIdentity {
 
 impl CohortShares {
     /// Returns the entry gateway's shares, from pairs of a first position and an explicit share.
-    pub(super) fn from_explicit_shares(slot_count: usize, shares: Vec<(u64, Vec<u8>)>) -> Self {
+    pub(super) fn from_explicit_shares(slot_count: usize, shares: Vec<(u64, Arc<[u8]>)>) -> Self {
         let queries = shares
             .into_iter()
             .map(|(first_position, selections)| Share {
