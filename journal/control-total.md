@@ -44,3 +44,8 @@ business, which no list holds. So titles stay harmless by default, and a list of
 label now accepts one name and no further phrase, which needs no word list. The 13 files that test this were written with sight of the rules.
 
 **Remaining case.** A title in unknown words on a draft, on a first payroll in thousands, or on a file of only deductions is paid as displayed.
+
+No rule can close it while ordinary files need no option. "Utkast payroll January" and "Utkal payroll January" differ only in a word that no
+list holds; the first is a Swedish draft, and the second names a business. The rows, the sum and the ledger are the same for both.
+Comparing a title with that of the directory's last payroll was considered. It cannot help a first file or a restored copy, and it refuses
+"Acme Ltd" after "Acme". Only a fact from outside the file decides, which is what `--total` and the prompt are.

@@ -54,6 +54,10 @@ accepts the file. Demanding `--amend 0` there was built first, but it breaks the
 Schema 11 kept only the newest count of a payout. If a count fell between two payouts, and neither a split nor the directory's own last
 run had the higher one, a migrated directory keeps the status of 0.3.0 while a restore says `unknown`. Only a rescan could find it.
 
+That rescan was rejected. Schema 11 does not show which payrolls lost a count, so every wallet with a payroll of two payouts would read
+the ledger from genesis before its next payment, and a light wallet has no rescan. Fetching only those payouts' blocks would show a gateway
+the wallet's transactions. Calling them all `unknown` would be false for almost every one. Neither status lets a wage be paid twice.
+
 ## Wrong guesses
 
 - The first test of a barrier passed its payout nothing to overtake: the amendment had spent the payout's note, as the smallest

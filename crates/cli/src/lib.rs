@@ -32,6 +32,8 @@ pub enum Command {
     Wallet(Box<wallet::WalletCommand>),
     /// Verify the proof of one payment that `wallet disclose` printed
     VerifyDisclosure(wallet::VerifyDisclosureCommand),
+    /// Verify the proof of received payments that `wallet prove-income` wrote
+    VerifyIncome(wallet::VerifyIncomeCommand),
     /// Show the progress of every chain
     Status(status::StatusCommand),
     /// Re-verify every certificate, proof, nullifier, tree, mask and the supply, without keys
@@ -65,6 +67,7 @@ impl Command {
             Self::Devnet(command) => command.run(),
             Self::Wallet(command) => command.run(),
             Self::VerifyDisclosure(command) => command.run(),
+            Self::VerifyIncome(command) => command.run(),
             Self::Status(command) => command.run(),
             Self::Audit(command) => command.run(),
             Self::Node(command) => command.run(),

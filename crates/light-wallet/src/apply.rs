@@ -126,7 +126,7 @@ fn apply_head(store: &Store, hit: &Hit, opened: &OpenedNote) -> Result<()> {
         credit: None,
     };
     let payments = derive_own_payments(account, &effects);
-    store.record_payroll_transaction(&effects, hit.batch.height)?;
+    store.record_own_transaction(&effects, hit.batch.height)?;
     resolve_pending_transaction(store, state.head, hit.output.commitment)?;
     let sent_values = payments
         .iter()

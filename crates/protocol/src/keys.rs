@@ -93,12 +93,16 @@ impl Mnemonic {
     /// # Panics
     /// If `profile.shard` is 128 or more, which no genesis allows.
     pub fn generate_with_profile(profile: WalletProfile, rng: &mut impl CryptoRng) -> Self {
+        Self::from_profile(profile, Zeroizing::new(rng.random()))
+    }
+
+    /// Like [`Self::generate_with_profile`], with the first 192 bits of `entropy`.
+    pub fn from_profile(profile: WalletProfile, mut entropy: Zeroizing<[u8; 32]>) -> Self {
         assert!(profile.shard.0 < LIGHT_KIND_BIT, "a shard index has 7 bits");
         let kind_bit = match profile.kind {
             WalletKind::Scan => 0,
             WalletKind::Light => LIGHT_KIND_BIT,
         };
-        let mut entropy = Zeroizing::new(rng.random::<[u8; 32]>());
         let (fields, checksum) = entropy.split_at_mut(PROFILE_CHECKSUM_INDEX);
         fields[RANDOM_BYTE_COUNT] = kind_bit | profile.shard.0;
         fields[RANDOM_BYTE_COUNT + 1..].copy_from_slice(&profile.first_day.to_be_bytes());
@@ -191,8 +195,11 @@ impl Diversifier {
 
     /// Returns the X25519 base point of the addresses with this diversifier.
     pub(crate) fn derive_base_point(&self) -> MontgomeryPoint {
+        self.derive_edwards_base_point().to_montgomery()
+    }
+
+    pub(crate) fn derive_edwards_base_point(&self) -> EdwardsPoint {
         EdwardsPoint::hash_to_curve::<sha2::Sha512>(&[&self.0], &[b"shardnote 1 diversified base"])
-            .to_montgomery()
     }
 }
 

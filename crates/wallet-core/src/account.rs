@@ -95,6 +95,11 @@ impl Account {
         }
     }
 
+    /// Tells whether `address` derives from the wallet's keys.
+    pub fn owns_address(&self, address: &Address) -> bool {
+        self.derive_address(address.diversifier) == *address
+    }
+
     pub fn derive_default_address(&self) -> Address {
         self.default_address
             .get_or_init(|| self.derive_address(self.viewing_key.derive_diversifier(0)))

@@ -40,6 +40,9 @@ fn select_step(store: &Store, id: &PaymentId) -> Result<CancellationStep> {
         None => (read_single_state(store, id, false)?, false),
         state => (state, true),
     };
+    if state.is_none_or(|state| !state.is_final()) {
+        store.check_id_ownership(id)?;
+    }
     let cancellation = store.read_part(&derive_cancellation_id(id), 0)?;
     Ok(match (state, cancellation.map(|entry| entry.status)) {
         (Some(PaymentState::Stored(PaymentStatus::Settled)), _) => {

@@ -79,7 +79,7 @@ pub(crate) fn disclose_part(
     Ok((create_disclosure(part.clone())?, part))
 }
 
-fn create_disclosure(part: Payment) -> Result<Disclosure> {
+pub(crate) fn create_disclosure(part: Payment) -> Result<Disclosure> {
     let (kind, status) = (part.kind, part.status);
     match (part.sealed_epoch, part.output, part.payee, part.seed) {
         (Some(epoch), Some((commitment, _)), Some(Payee::Private(address)), Some(seed))

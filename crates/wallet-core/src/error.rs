@@ -26,7 +26,10 @@ use shardnote_protocol::{
 };
 
 pub use self::codes::{ERROR_CODES, ErrorCode, ErrorKind};
-use crate::status::{PaymentKind, PaymentState, PaymentStatus};
+use crate::{
+    status::{PaymentKind, PaymentState, PaymentStatus},
+    store::MoveState,
+};
 
 pub type Result<T, E = WalletError> = std::result::Result<T, E>;
 
@@ -361,6 +364,17 @@ pub enum WalletError {
     },
     #[error("the disclosure shows no settled payment: {cause}")]
     InvalidDisclosure { cause: &'static str },
+    #[error("the confirmation or proof of income is invalid: {cause}")]
+    InvalidIncomeProof { cause: String },
+    #[error(
+        "the wallet has moved to a new wallet on shard={}, so it only forwards its income; the new wallet may have paid any id that this one has not",
+        state.shard
+    )]
+    WalletMoved { state: MoveState },
+    #[error(
+        "an earlier wallet, which has moved to this one, has paid or cancelled this id or invoice; that wallet shows its status"
+    )]
+    InheritedId,
     #[error("a payroll is running in this wallet; wait for it to end")]
     PayrollInProgress,
     #[error("the file needs a control total because of line {line_number}; nothing was paid")]

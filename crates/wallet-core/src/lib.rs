@@ -16,6 +16,8 @@
 //! | `lookup`, `cancel` | Reads the state of an id, and makes an unpaid one final |
 //! | `requests`, `orders`, `tills` | Invoices, and the keys of a shop's tills |
 //! | `history`, `feed`, `disclosure` | Exports, cursors and proofs of payment |
+//! | `moves` | Moves the money and the used ids to another wallet |
+//! | `income` | Proofs of received payments, which their payer has confirmed |
 
 pub mod account;
 pub mod backend;
@@ -30,11 +32,13 @@ pub mod fence_tracker;
 pub mod gateways;
 pub mod headers;
 mod history;
+mod income;
 pub mod intent;
 pub mod keystore;
 mod legacy;
 mod lifetimes;
 mod lookup;
+mod moves;
 pub mod order_tag;
 pub mod orders;
 pub mod payment;
@@ -66,8 +70,13 @@ pub mod types {
         feed::{HistoryEvent, HistoryFeed},
         fence::PollingGuard,
         history::{HistoryEntry, format_history_csv},
+        income::{
+            ConfirmedIncome, Income, IncomeProof, MAX_INCOME_PAYMENT_COUNT, MAX_INCOME_TEXT_LENGTH,
+            PayerIdentity, PaymentConfirmation, VerifiedIncome,
+        },
         keystore::{KeyDerivation, ViewOnlyKey},
         lookup::PaymentLookup,
+        moves::{IncomeSource, MoveReport, Moves},
         payment::{Balance, Payee, Payment},
         payroll::{PayrollPlan, PayrollRevision, UnpaidWage, Wage, WageResult, format_payroll_csv},
         plan::{Operation, PaymentRequest, generate_payment_id},
@@ -80,7 +89,7 @@ pub mod types {
             WaitTarget,
         },
         status::{Direction, Outcome, PaymentKind, PaymentState, PaymentStatus, RequestStatus},
-        store::{ChainLag, Finality, HistoryQuery, Lifetime, PartSelector, SyncState},
+        store::{ChainLag, Finality, HistoryQuery, Lifetime, MoveState, PartSelector, SyncState},
         tills::{TillEntry, Tills},
     };
 }

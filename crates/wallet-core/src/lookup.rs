@@ -81,6 +81,10 @@ pub(crate) async fn read_payment(
             let resource = Resource::Part(id.clone(), 0);
             let is_running = is_running || store.find_lock_holder(&resource)?.is_some();
             let state = read_single_state(store, &id, is_running)?;
+            // What is unpaid here may be paid by a predecessor or a successor.
+            if state.is_none_or(|state| state.outcome() == Outcome::Unpaid && !state.is_final()) {
+                store.check_id_ownership(&id)?;
+            }
             let state = state.ok_or(WalletError::UnknownPayment)?;
             let attempt = store.list_own_attempts(&id, 0)?.pop();
             let part = attempt.filter(|_| state != PaymentState::Unknown);

@@ -17,6 +17,7 @@ use shardnote_proof::KEY_DIRECTORY_NAME;
 use shardnote_protocol::{
     chain::ShardId,
     keys::{Mnemonic, WalletKind},
+    network::Network,
     till::TillKey,
 };
 use shardnote_wallet_core::{
@@ -68,6 +69,9 @@ pub struct WalletOptions {
 pub struct Wallet {
     core: shardnote_wallet_core::Wallet,
     was_light: bool,
+    /// What a successor inherits.
+    network_file: PathBuf,
+    network: Arc<Network>,
 }
 
 impl Deref for Wallet {
@@ -237,6 +241,8 @@ impl Wallet {
                     Arc::new(ScanBackend::new(context.clone(), options.on_sync_progress))
                 };
                 Ok(Self {
+                    network_file: OsStr::from_bytes(&unlocked.identity.network_location).into(),
+                    network: Arc::new(unlocked.network.clone()),
                     was_light: unlocked.identity.was_light,
                     core: shardnote_wallet_core::Wallet::new(unlocked, backend, Arc::new(prover)),
                 })
@@ -260,6 +266,43 @@ impl Wallet {
             allow_benchmark_network: setup.allow_benchmark_network,
             keys,
         };
+        Self::create_directory(setup, definition, passphrase, options, show_mnemonic).await
+    }
+
+    /// Restores `mnemonic`, the result of `derive_successor`, into `directory`, on this wallet's network.
+    pub async fn restore_successor(
+        &self,
+        directory: &Path,
+        mnemonic: &Mnemonic,
+        passphrase: &str,
+        options: WalletOptions,
+    ) -> Result<Self> {
+        let keys = KeySource::Mnemonic {
+            mnemonic: mnemonic.clone(),
+            shard: None,
+        };
+        let mut setup = WalletSetup::new(directory, &self.network_file, keys.resolve_shard()?);
+        if check_operator_count(&self.network).is_err() {
+            setup.read_method = ReadMethod::Scan;
+        }
+        let definition = WalletDefinition {
+            network_text: self.network.to_toml(),
+            network_location: self.network_file.as_os_str().as_bytes().into(),
+            key_derivation: setup.key_derivation,
+            // The user has accepted the network for this wallet.
+            allow_benchmark_network: true,
+            keys,
+        };
+        Self::create_directory(&setup, definition, passphrase, options, |_, _| Ok(())).await
+    }
+
+    async fn create_directory(
+        setup: &WalletSetup,
+        definition: WalletDefinition,
+        passphrase: &str,
+        options: WalletOptions,
+        show_mnemonic: impl FnOnce(&Mnemonic, &str) -> io::Result<()> + Send + 'static,
+    ) -> Result<Self> {
         let new_wallet = definition
             .prepare_wallet(passphrase, &(&options).into())
             .await?;

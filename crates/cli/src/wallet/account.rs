@@ -44,6 +44,9 @@ pub(super) struct HistoryArguments {
 impl AddressArguments {
     pub async fn report_address(self, wallet: &Wallet) -> Result<Report> {
         let network_id = wallet.genesis().id();
+        if let Some(state) = wallet.moves().read_state().await? {
+            return Err(WalletError::WalletMoved { state }.into());
+        }
         let address = if self.is_clear {
             ensure!(!wallet.is_light(), WalletError::NO_CLEAR_ACCOUNT);
             wallet.clear_address().to_text(network_id)
@@ -95,6 +98,12 @@ pub(super) async fn sync_wallet(wallet: &Wallet) -> Result<SyncResult, WalletErr
     let state = wallet.sync().await?;
     if state.is_stale {
         print_progress(messages::STALE_WARNING);
+    }
+    if let Some(state) = wallet.moves().read_state().await? {
+        print_progress(&format!(
+            "warning: this wallet has moved; {}",
+            messages::describe_move(&state)
+        ));
     }
     let result = SyncResult::read(wallet, state).await?;
     for chain in &result.lagging_chains {

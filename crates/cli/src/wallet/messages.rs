@@ -1,6 +1,6 @@
 //! What a user of the command line reads about the wallet's errors.
 
-use shardnote_wallet::WalletError;
+use shardnote_wallet::{MoveState, WalletError};
 
 /// Returns what the user can do about `error`, in terms of the command's options.
 /// `has_allow_delay` tells whether the command has `--allow-delay`.
@@ -60,9 +60,19 @@ pub(super) fn get_advice(error: &WalletError, has_allow_delay: bool) -> Option<S
             "if that payment replaced the wage, remove its row and pass --amend; if every unpaid wage is still owed, pass --repay-refunded".into()
         }
         PaymentCancelled => "pass a new --id to pay all the same".into(),
+        WalletMoved { state } => describe_move(state),
+        InheritedId => "`payment --id` in the old wallet shows it; a new payment needs another --id or invoice".into(),
         AlreadyExists { .. } => "`sync` continues an interrupted restore".into(),
         _ => return None,
     })
+}
+
+/// Says how the user of a moved wallet reaches its money.
+pub(super) fn describe_move(state: &MoveState) -> String {
+    match state.derived_first_day {
+        Some(_) => format!("`move --to-shard {}` forwards its income, and creates the new wallet's directory if that is missing", state.shard),
+        None => "`move --to-dir` with the new wallet's directory forwards its income. If you did not move it, someone else has its mnemonic: `create` a wallet and move to that".into(),
+    }
 }
 
 /// Explains `cancelled` for an id without a payment, which its user may have taken from an order.

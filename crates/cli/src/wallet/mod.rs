@@ -4,7 +4,9 @@ mod account;
 mod confirmation;
 mod disclosure;
 mod error_codes;
+mod income;
 mod messages;
+mod moves;
 mod parts;
 mod payments;
 mod payroll;
@@ -31,9 +33,10 @@ use shardnote_command::{
     output::{Report, print_progress},
 };
 use shardnote_wallet::{Callback, SyncProgress, Wallet, WalletError, WalletOptions};
+use zeroize::Zeroizing;
 
-pub use self::disclosure::VerifyDisclosureCommand;
 use self::results::Failure;
+pub use self::{disclosure::VerifyDisclosureCommand, income::VerifyIncomeCommand};
 use crate::connection::Connection;
 
 /// A download of fewer blocks shows no progress bar.
@@ -92,9 +95,9 @@ enum Action {
     /// Make it final, for one fee, that no copy of the wallet makes an outgoing payment with an id
     Cancel(payments::CancelArguments),
     /// Move a public amount from the clear to the private balance
-    Shield(payments::MoveArguments),
+    Shield(payments::ShieldArguments),
     /// Move a public amount from the private to the clear balance
-    Unshield(payments::MoveArguments),
+    Unshield(payments::ShieldArguments),
     /// Pay a clear address on the wallet's shard; the amount and both accounts are public
     SendClear(payments::SendClearArguments),
     /// Pay every row of a CSV or .xlsx file exactly once
@@ -111,6 +114,14 @@ enum Action {
     Sweep(payments::SweepArguments),
     /// Print a proof of one payment, for `shardnote verify-disclosure`
     Disclose(parts::PartArguments),
+    /// Print the identity to publish, under which this wallet confirms its payments
+    Identity,
+    /// Sign this wallet's payments to one payee, who can then prove that income
+    ConfirmPayments(income::ConfirmArguments),
+    /// Write a proof of confirmed payments that this wallet received, for `shardnote verify-income`
+    ProveIncome(income::ProveArguments),
+    /// Move all money to another shard or a new mnemonic; repeat it to forward later income
+    Move(moves::MoveArguments),
     /// Serve the wallet's HTTP/JSON API on loopback
     Serve(serve::ServeArguments),
 }
@@ -173,6 +184,12 @@ impl WalletCommand {
                 Action::Disclose(arguments) => {
                     arguments.disclose_payment(&open_wallet().await?).await
                 }
+                Action::Identity => income::report_identity(&open_wallet().await?),
+                Action::ConfirmPayments(arguments) => {
+                    arguments.confirm_payments(&open_wallet().await?).await
+                }
+                Action::ProveIncome(arguments) => arguments.prove_income(&open_wallet().await?),
+                Action::Move(arguments) => arguments.move_wallet(location).await,
                 Action::Serve(arguments) => {
                     arguments
                         .serve_wallet(open_wallet_or_till().await?, &location.directory)
@@ -186,23 +203,31 @@ impl WalletCommand {
 
 impl Action {
     fn has_allow_delay(&self) -> bool {
-        use Action::{Payroll, Send, SendClear, Shield, Sweep, Unshield};
+        use Action::{Move, Payroll, Send, SendClear, Shield, Sweep, Unshield};
         matches!(
             self,
-            Send(_) | Shield(_) | Unshield(_) | SendClear(_) | Payroll(_) | Sweep(_)
+            Send(_) | Shield(_) | Unshield(_) | SendClear(_) | Payroll(_) | Sweep(_) | Move(_)
         )
     }
 }
 
 impl WalletLocation {
     async fn open_wallet(&self) -> Result<Wallet> {
+        self.open_with_passphrase(&self.read_passphrase()?).await
+    }
+
+    /// Fails before the prompt if the directory holds no wallet.
+    fn read_passphrase(&self) -> Result<Zeroizing<String>> {
         if !Wallet::exists(&self.directory) {
             let directory = self.directory.clone();
             return Err(WalletError::NotFound { directory }.into());
         }
-        let passphrase = secrets::read_passphrase()?;
+        secrets::read_passphrase()
+    }
+
+    async fn open_with_passphrase(&self, passphrase: &str) -> Result<Wallet> {
         let options = self.connection.build_options()?;
-        let wallet = Wallet::open(&self.directory, &passphrase, options).await?;
+        let wallet = Wallet::open(&self.directory, passphrase, options).await?;
         if wallet.was_light() {
             print_progress(messages::FORMER_LIGHT_WALLET_NOTICE);
         }

@@ -76,7 +76,7 @@ pub(super) struct CancelArguments {
 }
 
 #[derive(Args)]
-pub(super) struct MoveArguments {
+pub(super) struct ShieldArguments {
     /// The amount, such as 12.50; the network's fee is added
     #[arg(long, allow_hyphen_values = true)]
     amount: Amount,
@@ -195,7 +195,7 @@ impl SendArguments {
     }
 }
 
-impl MoveArguments {
+impl ShieldArguments {
     pub async fn shield_amount(self, wallet: &Wallet) -> Result<Report> {
         print_progress("Note: the shielded amount and your clear account become public.");
         let operation = Operation::Shield {

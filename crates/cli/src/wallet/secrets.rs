@@ -22,6 +22,15 @@ pub(super) fn read_passphrase() -> Result<Zeroizing<String>> {
     read_passphrase_variable()?.map_or_else(|| prompt_passphrase("Passphrase: "), Ok)
 }
 
+/// Returns the passphrase of the wallet that a move pays, if that of the old wallet does not open it.
+pub(super) fn read_successor_passphrase() -> Result<Zeroizing<String>> {
+    ensure!(
+        read_passphrase_variable()?.is_none(),
+        "{PASSPHRASE_VARIABLE} does not open the new wallet; unset it to enter both passphrases"
+    );
+    prompt_passphrase("Passphrase of the new wallet: ")
+}
+
 /// Returns the passphrase of a new wallet, which a person must type twice.
 pub(super) fn read_new_passphrase() -> Result<Zeroizing<String>> {
     let variable = read_passphrase_variable()?;

@@ -4,7 +4,7 @@ use std::{env, fs, net::TcpListener, path::Path, process::Command};
 
 use shardnote_devnet::WALLET_PASSPHRASE;
 
-use crate::support::{EXECUTABLE, TestDevnet};
+use crate::support::{EXECUTABLE, TestDevnet, assert_error};
 
 /// Runs the blocks of `docs/FILE_NAME` in one shell, and returns its stdout.
 fn run_guide(devnet: &TestDevnet, file_name: &str, variables: &[(&str, &str)]) -> String {
@@ -95,4 +95,18 @@ fn member_guide_works() {
     );
     assert_eq!(devnet.fetch_balance("shop"), "12.50");
     assert_eq!(devnet.fetch_balance("new-phone"), "151.99");
+
+    let stdout = run_guide(&devnet, "income-proofs.md", &[]);
+    assert!(
+        stdout.contains("\"Ana Li\"") && stdout.contains("Total: 160.00"),
+        "{stdout}"
+    );
+    let stdout = run_guide(&devnet, "moving.md", &[]);
+    assert!(stdout.contains("2 payment(s), last 80.00"), "{stdout}");
+    // Three payments of moves and two records of ids cost a fee each.
+    let balances = ["phone", "safe", "safe-shard-0"].map(|name| devnet.fetch_balance(name));
+    assert_eq!(balances, ["0.00", "0.00", "161.94"]);
+    let repetition =
+        format!("wallet --dir safe-shard-0 send --to {shop} --amount 12.50 --id lunch-0412");
+    assert_error(devnet.root.path(), &repetition, "an earlier wallet");
 }

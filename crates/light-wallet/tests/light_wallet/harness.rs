@@ -87,7 +87,7 @@ pub struct Device {
     pub context: Context,
     wallet: Wallet,
     storage: Arc<MemoryStorage>,
-    mnemonic: Mnemonic,
+    pub mnemonic: Mnemonic,
 }
 
 impl World {

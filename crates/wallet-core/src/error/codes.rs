@@ -89,6 +89,8 @@ define_error_codes! {
         "The network's history lacks a block that the wallet has verified. The directory gives no more answers; restore the wallet into a new one.",
     Self::IncomingId { .. } => InvalidInput "incoming_id"
         "The id is that of a request or an incoming payment, and only an outgoing payment can be cancelled.",
+    Self::InheritedId => Conflict "inherited_id"
+        "A wallet that has moved to this one has paid or cancelled the id or the invoice. That wallet shows its status.",
     Self::InsufficientClearFunds { .. } => InsufficientFunds "insufficient_clear_funds"
         "The clear balance does not cover the amount and the fee.",
     Self::InsufficientPrivateFunds { .. } => InsufficientFunds "insufficient_private_funds"
@@ -105,6 +107,8 @@ define_error_codes! {
         "The disclosure shows no settled payment.",
     Self::GatewayConfiguration(_) => InvalidInput "invalid_gateway"
         "A gateway's URL, the proxy or the certificate authority is invalid.",
+    Self::InvalidIncomeProof { .. } => InvalidInput "invalid_income_proof"
+        "The confirmation or proof of income is damaged, or does not show what the verifier has asked for.",
     Self::Network(_) => InvalidInput "invalid_network"
         "The network file is invalid, or describes a network that the wallet refuses.",
     Self::InvalidWages { .. } => InvalidInput "invalid_wages"
@@ -209,6 +213,8 @@ define_error_codes! {
         "The wait has ended before the payment or payroll. Repeat it with the same id.",
     Self::AlreadyExists { .. } => Conflict "wallet_exists"
         "The directory already holds a wallet. `sync` continues an interrupted restore.",
+    Self::WalletMoved { .. } => Conflict "wallet_moved"
+        "The wallet only forwards its income. Use the new wallet.",
     Self::NotFound { .. } => NotFound "wallet_not_found"
         "The directory holds no wallet. Create or restore one.",
     Self::WrongPassphrase => InvalidInput "wrong_passphrase"

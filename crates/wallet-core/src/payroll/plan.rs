@@ -129,6 +129,9 @@ pub(crate) async fn plan_payroll(
             revision: select_revision(store, &file, &matching, amends_revision)?,
             outputs: matching.list_due_outputs(store, rows, |_| true)?,
         };
+        if work.revision.is_some() || !work.outputs.is_empty() {
+            store.check_id_ownership(id)?;
+        }
         check_earlier_payments(store, rows, &matching, file.is_id_derived, repay_refunded)?;
         let mut recurring_count = 0;
         for (_, output) in due_rows() {

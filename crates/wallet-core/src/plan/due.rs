@@ -16,7 +16,7 @@ use crate::{
     order_tag::compute_order_digest,
     orders::list_invoice_payments,
     payment::Payment,
-    status::{PaymentKind, PaymentStatus},
+    status::{Direction, PaymentKind, PaymentStatus},
     store::{ChainLag, Resource, Store},
 };
 
@@ -40,6 +40,9 @@ pub fn plan_request(
     let Some(resources) = remove_paid_parts(store, &id, &mut operation)? else {
         return Ok(Step::Skip);
     };
+    if operation.moves_money() {
+        store.check_id_ownership(&id)?;
+    }
     for resource in &resources {
         if store.find_lock_holder(resource)?.is_some() {
             return Ok(Step::Wait);
@@ -183,6 +186,12 @@ pub fn check_invoice(store: &Store, output: &PlannedOutput, id: &PaymentId) -> R
         |payment: &Payment| payment.id != *id || payment.address() != Some(&output.address);
     match payments.into_iter().find(is_other_payment) {
         Some(payment) => Err(WalletError::InvoiceAlreadyPaid { id: payment.id }),
+        None if store
+            .list_live_payments(&output.address, Direction::Outgoing)?
+            .is_empty() =>
+        {
+            store.check_invoice_not_inherited(&output.address)
+        }
         None => Ok(()),
     }
 }

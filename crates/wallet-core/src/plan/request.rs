@@ -119,6 +119,11 @@ impl Operation {
         ids
     }
 
+    /// Tells whether the operation does more than merge, split or mark the wallet's own notes.
+    pub(crate) fn moves_money(&self) -> bool {
+        !matches!(self, Self::Private(outputs) if outputs.iter().all(|output| output.role != OutputRole::Payment))
+    }
+
     /// Rule CANCEL-1: tells whether the operation cancels its id.
     pub(crate) fn is_cancellation(&self) -> bool {
         matches!(self, Self::Private(outputs) if outputs.iter().any(|output| {

@@ -134,7 +134,7 @@ impl BlockApplier<'_> {
                         .map(|output| output.compact.commitment),
                 );
                 let payments = derive_own_payments(account, effects);
-                (self.store).record_payroll_transaction(effects, self.header.height)?;
+                (self.store).record_own_transaction(effects, self.header.height)?;
                 record_spent_locks(self.store, effects, &payments[0].0)?;
                 for (payment, sent) in payments {
                     if let Some((commitment, _)) = &payment.output {

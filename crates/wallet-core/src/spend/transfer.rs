@@ -97,6 +97,9 @@ pub(crate) async fn prepare_transfer(
         .context
         .write_store(move |store| {
             check_invoice(store, &output, &id)?;
+            if store.read_intent_state(&id, 0)?.is_due() {
+                store.check_id_ownership(&id)?;
+            }
             if (is_amount_fixed || payee.amount.is_some())
                 && store.read_intent_state(&id, 0)?.is_due()
             {

@@ -5,6 +5,7 @@ mod cursor;
 mod expiry;
 mod fees;
 mod freshness;
+mod inherited_ids;
 mod intents;
 mod key_changes;
 mod lag;
@@ -22,6 +23,7 @@ mod rescan;
 mod reservations;
 mod schema;
 pub mod sql;
+mod successor;
 mod tags;
 mod tills;
 mod wages;
@@ -37,6 +39,7 @@ pub use self::{
     requests::Lifetime,
     reservations::{Reservation, ReservationTerms, Resource},
     schema::{Identity, create_database, has_wallet, insert_wallet, migrate_schema, open_database},
+    successor::MoveState,
     tags::check_unexpired,
     tills::{Addition, Retirement, Till},
     wages::{Attempt, PartSelector},
@@ -45,6 +48,7 @@ pub(crate) use self::{
     payroll_files::FileDigests,
     payroll_registrations::{derive_registration_id, format_payroll_id},
     payroll_state::{PayrollHistory, PayrollVersion},
+    successor::Successor,
     wages::match_wages,
 };
 use crate::{

@@ -47,17 +47,24 @@ impl Store<'_> {
 
     /// Returns the saved sweeps whose id starts with `prefix`, oldest first.
     pub(super) fn list_saved_sweeps(&self, prefix: &str) -> Result<Vec<Payment>> {
+        let mut sweeps = self.list_saved_by_prefix(prefix)?;
+        sweeps.retain(|sweep| sweep.kind == PaymentKind::Sweep);
+        Ok(sweeps)
+    }
+
+    /// Returns the wallet's own saved payments whose id starts with `prefix`, oldest first.
+    pub(super) fn list_saved_by_prefix(&self, prefix: &str) -> Result<Vec<Payment>> {
         let [first_id, last_id] = [0, u8::MAX].map(|padding| {
             let get_byte = |index| prefix.as_bytes().get(index).copied().unwrap_or(padding);
             Blob(PaymentId::from_bytes(std::array::from_fn(get_byte)))
         });
-        let mut sweeps: Vec<Payment> = self.sql.query_rows(
+        let mut payments: Vec<Payment> = self.sql.query_rows(
             "SELECT payment FROM payments WHERE id IS NOT NULL AND id >= ?1 AND id <= ?2",
             &[&first_id, &last_id],
             |row| row.get_blob(0),
         )?;
-        sweeps.retain(|sweep| sweep.kind == PaymentKind::Sweep && sweep.height.is_some());
-        sweeps.sort_by_key(|sweep| sweep.height);
-        Ok(sweeps)
+        payments.retain(|payment| payment.height.is_some());
+        payments.sort_by_key(|payment| payment.height);
+        Ok(payments)
     }
 }

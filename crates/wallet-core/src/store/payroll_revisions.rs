@@ -10,13 +10,14 @@ use crate::{
 
 impl Store<'_> {
     /// Records what the wallet's own transaction `effects`, in the block at `height`, states about a
-    /// payroll. Call it before the transaction's locks are recorded.
-    pub fn record_payroll_transaction(&self, effects: &Effects, height: u64) -> Result<()> {
+    /// payroll or inherited ids. Call it before the transaction's locks are recorded.
+    pub fn record_own_transaction(&self, effects: &Effects, height: u64) -> Result<()> {
         for output in &effects.outputs {
             let Some(sent) = output.open_as_payer(&self.account.viewing_key) else {
                 continue;
             };
             self.record_legacy_count(&sent, height)?;
+            self.record_saved_digests(&sent)?;
             let Some(PayrollRecord::Revision(revision)) = PayrollRecord::from_sent_note(&sent)
             else {
                 continue;

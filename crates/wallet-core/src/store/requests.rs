@@ -33,6 +33,7 @@ impl Store<'_> {
         uri: &PaymentUri,
         lifetime: Option<Lifetime>,
     ) -> Result<()> {
+        self.check_not_moved()?;
         self.sql.execute_statement(
             "INSERT INTO requests VALUES (NULL, ?1, ?2, ?3, ?4)",
             &[&Blob(id), &Blob(&uri.address), &Blob(uri), &Blob(lifetime)],

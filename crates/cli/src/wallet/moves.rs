@@ -1,0 +1,182 @@
+//! `move`.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use clap::{ArgGroup, Args};
+use serde_json::json;
+use shardnote_command::{
+    output::{Report, print_progress},
+    wait_for_signal,
+};
+use shardnote_protocol::chain::ShardId;
+use shardnote_wallet::{ErrorKind, IncomeSource, MoveReport, PaymentOptions, Wallet, WalletError};
+
+use super::{WalletLocation, income::format_date, progress::ProgressPrinter, secrets};
+
+#[derive(Args)]
+#[command(group = ArgGroup::new("destination").required(true).multiple(true))]
+pub(super) struct MoveArguments {
+    /// Move to a wallet on this shard, which the same mnemonic recovers. It does not stop a thief
+    #[arg(long = "to-shard", value_name = "SHARD", group = "destination")]
+    shard: Option<u8>,
+    /// The directory of the new wallet. Without --to-shard, `create` it first: its mnemonic is read
+    /// from stdin once [default: the old directory's name with -shard-SHARD]
+    #[arg(long = "to-dir", value_name = "DIRECTORY", group = "destination")]
+    successor_directory: Option<PathBuf>,
+    /// Keep forwarding income as it arrives, until interrupted
+    #[arg(long = "follow")]
+    is_following: bool,
+    /// Move even if a shard or the root is behind; the money may then be delayed or refunded
+    #[arg(long)]
+    allow_delay: bool,
+}
+
+impl MoveArguments {
+    pub async fn move_wallet(self, location: &WalletLocation) -> Result<Report> {
+        let passphrase = location.read_passphrase()?;
+        let wallet = location.open_with_passphrase(&passphrase).await?;
+        anyhow::ensure!(!wallet.is_till(), WalletError::TillRestricted);
+        anyhow::ensure!(!wallet.is_view_only(), WalletError::ViewOnly);
+        let options = PaymentOptions {
+            allow_delay: self.allow_delay,
+            on_event: Some(ProgressPrinter::default().to_callback()),
+            ..PaymentOptions::default()
+        };
+        let directory = self.resolve_directory(&location.directory)?;
+        let (moves, wallet_options) = (wallet.moves(), location.connection.build_options()?);
+        let mut mnemonic = None;
+        if let Some(shard) = self.shard {
+            let derived = moves.derive_successor(ShardId(shard), &options).await?;
+            if !Wallet::exists(&directory) {
+                (wallet.restore_successor(
+                    &directory,
+                    &derived,
+                    &passphrase,
+                    wallet_options.clone(),
+                ))
+                .await?;
+            }
+            mnemonic = Some(derived);
+        }
+        let successor = match Wallet::open(&directory, &passphrase, wallet_options.clone()).await {
+            Err(WalletError::WrongPassphrase) => {
+                Wallet::open(
+                    &directory,
+                    &secrets::read_successor_passphrase()?,
+                    wallet_options,
+                )
+                .await
+            }
+            result => result,
+        };
+        let successor = successor.context("cannot open the new wallet")?;
+        if !moves.is_successor(&successor).await? {
+            let mnemonic = match mnemonic {
+                Some(mnemonic) => mnemonic,
+                None => {
+                    print_progress(
+                        "The money moves once you have entered the mnemonic of the new wallet.",
+                    );
+                    secrets::read_mnemonic()?
+                }
+            };
+            successor.sync().await?;
+            (moves.start_move(&successor, &mnemonic).await)
+                .with_context(|| format!("cannot move to directory={directory:?}"))?;
+        }
+        let mut report = moves.continue_move(&successor, &options).await?;
+        if self.is_following {
+            print_progress("Forwarding income until interrupted.");
+            tokio::select! {
+                _ = wait_for_signal() => {}
+                result = forward_income(&wallet, &successor, &options, &mut report) => result?,
+            }
+        }
+        let sources = moves.list_income_sources().await?;
+        Ok(build_move_report(&successor, &directory, report, &sources))
+    }
+
+    fn resolve_directory(&self, old_directory: &Path) -> Result<PathBuf> {
+        if let Some(directory) = &self.successor_directory {
+            return Ok(directory.clone());
+        }
+        let mut name = old_directory.canonicalize()?.into_os_string();
+        name.push(format!(
+            "-shard-{}",
+            self.shard.expect("the group requires one option")
+        ));
+        Ok(name.into())
+    }
+}
+
+/// Continues the move whenever the balance changes, and after each temporary failure.
+async fn forward_income(
+    wallet: &Wallet,
+    successor: &Wallet,
+    options: &PaymentOptions,
+    report: &mut MoveReport,
+) -> Result<(), WalletError> {
+    let mut remaining_balance = None;
+    loop {
+        let step = async {
+            wallet.poll_chain().await?;
+            let balance = wallet.get_balance().await?;
+            if remaining_balance != Some(balance) {
+                let new_report = wallet.moves().continue_move(successor, options).await?;
+                remaining_balance = (new_report.moved == report.moved).then_some(balance);
+                *report = new_report;
+            }
+            Ok::<_, WalletError>(())
+        };
+        match step.await {
+            Err(error) if error.kind() == ErrorKind::Unavailable => {
+                print_progress(&format!(
+                    "warning: forwarding is delayed, with error_code={}",
+                    error.code()
+                ));
+            }
+            result => result?,
+        }
+    }
+}
+
+fn build_move_report(
+    successor: &Wallet,
+    directory: &Path,
+    report: MoveReport,
+    sources: &[IncomeSource],
+) -> Report {
+    let (directory, shard) = (directory.to_string_lossy(), successor.shard());
+    let mut text = format!(
+        "Moved {} in all to the wallet in {directory}, on shard {shard}. Use that directory from now on.\n\
+         Old addresses and tills still pay the old wallet. Repeat this command to forward that income.\n",
+        report.moved
+    );
+    if report.unsaved_id_count > 0 {
+        text += "Repeat it also once the new wallet has money for a fee. Until then, a restore of the new wallet does not know which ids the old one has paid.\n";
+    }
+    if !sources.is_empty() {
+        text += "\nThese payers need a new address or request:\n";
+    }
+    for source in sources {
+        text += &format!("  {}", source.name.as_ref().unwrap_or(&source.address));
+        if let (Some(amount), Some(timestamp_ms), Some(memo)) = (
+            source.last_amount,
+            source.last_timestamp_ms,
+            &source.last_memo,
+        ) {
+            let (count, date) = (source.payment_count, format_date(timestamp_ms));
+            text += &format!(": {count} payment(s), last {amount} on {date}  {memo}");
+        }
+        text += "\n";
+    }
+    let json = json!({
+        "directory": directory,
+        "shard": shard,
+        "moved": report.moved,
+        "unsaved_id_count": report.unsaved_id_count,
+        "payers": sources,
+    });
+    Report::new(json, text)
+}

@@ -1,0 +1,346 @@
+//! Rules MOVE-1 to MOVE-4, for scan and light wallets.
+
+use std::time::Duration;
+
+use shardnote_light_wallet::ReadMethod;
+use shardnote_protocol::{
+    chain::ShardId,
+    keys::WalletKind,
+    request::{PaymentUri, RequestKind},
+};
+use shardnote_wallet_core::{
+    MoveReport, Operation, PaymentOptions, PaymentRequest, PaymentStatus, Transfer, TransferAmount,
+    Wage, WaitTarget, error::Result,
+};
+
+use crate::harness::*;
+
+const KINDS: [WalletKind; 2] = [WalletKind::Scan, WalletKind::Light];
+
+async fn start_move(old: &Device, new: &Device) {
+    new.sync().await.unwrap();
+    old.moves().start_move(new, &new.mnemonic).await.unwrap();
+}
+
+async fn continue_move(old: &Device, new: &Device) -> MoveReport {
+    let report = old
+        .moves()
+        .continue_move(new, &PaymentOptions::default())
+        .await;
+    report.unwrap()
+}
+
+async fn derive_successor(old: &Device, shard: ShardId) -> Result<Device> {
+    let mnemonic = old
+        .moves()
+        .derive_successor(shard, &PaymentOptions::default())
+        .await?;
+    Ok(old
+        .world
+        .restore_mnemonic(mnemonic, ReadMethod::Query)
+        .await)
+}
+
+async fn restore_device(device: &Device) -> Device {
+    let copy = device.restore_mnemonic(ReadMethod::Query).await;
+    copy.sync().await.unwrap();
+    copy
+}
+
+async fn fetch_balance(device: &Device) -> u64 {
+    device.sync().await.unwrap();
+    device.get_balance().await.unwrap().private.0
+}
+
+/// Pays `payee` 5 under `id`, and returns the status or the error code.
+async fn try_payment(device: &Device, id: &str, payee: &PaymentUri) -> String {
+    let options = PaymentOptions::default();
+    let transfer = Transfer {
+        id: id.parse().unwrap(),
+        payee: payee.clone(),
+        amount: TransferAmount::Exact(5),
+        memo: Default::default(),
+    };
+    let payment = async {
+        let (request, _) = device.prepare_transfer(transfer, &options).await?;
+        device.pay(&request, &options).await
+    };
+    (payment.await).map_or_else(
+        |error| error.code().into(),
+        |outcome| outcome.status.to_string(),
+    )
+}
+
+fn build_wages(world: &World, wage_count: u64) -> Vec<Wage> {
+    let build_wage = |line_number| Wage {
+        line_number,
+        payee: world.create_payee(REMOTE_SHARD),
+        amount: line_number,
+        memo: Default::default(),
+    };
+    (1..=wage_count).map(build_wage).collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_copy_of_either_wallet_pays_an_id_or_an_invoice_twice() {
+    for kind in KINDS {
+        let (world, options) = (World::start().await, PaymentOptions::default());
+        let old = world.create_funded_wallet_of(kind, 1000).await;
+        let shop = world.create_wallet_of_kind(kind).await;
+        let (invoice, member) = (
+            shop.issue_request(RequestKind::Invoice).await,
+            world.create_payee(REMOTE_SHARD),
+        );
+        assert_eq!(try_payment(&old, "coffee", &invoice).await, "settled");
+        // These ids need more than one memo.
+        for index in 0..8 {
+            assert_eq!(
+                try_payment(&old, &format!("rent-{index}"), &member).await,
+                "settled"
+            );
+        }
+        old.cancel_payment(&"taxi".parse().unwrap(), &options)
+            .await
+            .unwrap();
+        let payroll_id = Some("january".parse().unwrap());
+        let plan = old
+            .plan_payroll(payroll_id.clone(), build_wages(&world, 2), &options)
+            .await;
+        old.run_payroll(&plan.unwrap(), &options).await.unwrap();
+        let (balance, stale_copy) = (fetch_balance(&old).await, old.copy_database());
+
+        let new = world.create_wallet_of_kind(kind).await;
+        start_move(&old, &new).await;
+        let report = continue_move(&old, &new).await;
+        assert_eq!(
+            (report.moved.0, report.unsaved_id_count),
+            (balance - FEE, 0)
+        );
+        assert_eq!(
+            (fetch_balance(&old).await, fetch_balance(&new).await),
+            (0, balance - 2 * FEE)
+        );
+
+        let third = derive_successor(&restore_device(&new).await, REMOTE_SHARD)
+            .await
+            .unwrap();
+        let mut successors = vec![restore_device(&new).await, new.open_again()];
+        for round_index in 0..2 {
+            for copy in &successors {
+                for (id, payee) in [
+                    ("rent-0", &member),
+                    ("rent-7", &member),
+                    ("taxi", &member),
+                    ("tea", &invoice),
+                ] {
+                    assert_eq!(try_payment(copy, id, payee).await, "inherited_id", "{id}");
+                }
+                let plan = copy
+                    .plan_payroll(payroll_id.clone(), build_wages(&world, 2), &options)
+                    .await;
+                assert_eq!(plan.unwrap_err().code(), "inherited_id");
+                let id = "rent-0".parse().unwrap();
+                assert_eq!(
+                    copy.read_payment(&id).await.unwrap_err().code(),
+                    "inherited_id"
+                );
+                assert_eq!(
+                    copy.cancel_payment(&id, &options).await.unwrap_err().code(),
+                    "inherited_id"
+                );
+                let expected_result = ["settled", "inherited_id"][round_index];
+                assert_eq!(try_payment(copy, "rent-8", &member).await, expected_result);
+            }
+            if round_index == 0 {
+                start_move(&new, &third).await;
+                continue_move(&new, &third).await;
+                successors = vec![restore_device(&third).await];
+            }
+        }
+        for copy in [&stale_copy, &restore_device(&old).await, &old] {
+            assert_eq!(try_payment(copy, "rent-8", &member).await, "wallet_moved");
+            assert_eq!(try_payment(copy, "rent-0", &member).await, "settled");
+            let lookup = copy.read_payment(&"rent-8".parse().unwrap()).await;
+            assert_eq!(lookup.unwrap_err().code(), "wallet_moved");
+            assert_eq!(
+                copy.generate_request().await.unwrap_err().code(),
+                "wallet_moved"
+            );
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn move_that_is_killed_at_any_time_is_completed_by_its_repetition() {
+    for kind in KINDS {
+        let world = World::start().await;
+        for kill_index in 0.. {
+            let old = world.create_funded_wallet_of(kind, 100).await;
+            old.submit_and_exit("rent", REMOTE_SHARD, 10).await;
+            let run_move = async |old: &Device, new: &Device| {
+                start_move(old, new).await;
+                continue_move(old, new).await
+            };
+            let new = derive_successor(&old, REMOTE_SHARD).await.unwrap();
+            let (old_process, new_process) = (old.open_again(), new.open_again());
+            let timeout = Duration::from_millis(450) * kill_index;
+            let killed_move = tokio::time::timeout(timeout, run_move(&old_process, &new_process));
+            let was_killed = killed_move.await.is_err();
+            drop((old_process, new_process));
+
+            let report = run_move(&old, &new).await;
+            assert_eq!((report.moved.0, report.unsaved_id_count), (90 - 2 * FEE, 0));
+            let restored = restore_device(&new).await;
+            assert_eq!(fetch_balance(&restored).await, 90 - 3 * FEE);
+            let member = world.create_payee(REMOTE_SHARD);
+            assert_eq!(
+                try_payment(&restored, "rent", &member).await,
+                "inherited_id"
+            );
+            if !was_killed {
+                assert!(kill_index > 3);
+                break;
+            }
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn old_mnemonic_recovers_the_successor_on_another_shard_days_later() {
+    for kind in KINDS {
+        let world = World::start().await;
+        let old = world.create_funded_wallet_of(kind, 100).await;
+        let new = derive_successor(&old, REMOTE_SHARD).await.unwrap();
+        assert_eq!(
+            (new.shard(), new.is_light()),
+            (REMOTE_SHARD, old.is_light())
+        );
+        start_move(&old, &new).await;
+        continue_move(&old, &new).await;
+        world.skip_to_midnight(3, 100);
+        world.wait_for_epochs(3).await;
+
+        let restored = restore_device(&old).await;
+        let state = restored.moves().read_state().await.unwrap().unwrap();
+        assert!(state.shard == REMOTE_SHARD && state.derived_first_day.is_some());
+        let successor = derive_successor(&restored, REMOTE_SHARD).await.unwrap();
+        assert_eq!(fetch_balance(&successor).await, 100 - FEE);
+
+        // Income passes through a successor that has moved on, and never back.
+        let third = derive_successor(&successor, HOME_SHARD).await.unwrap();
+        start_move(&successor, &third).await;
+        continue_move(&successor, &third).await;
+        start_move(&restored, &successor).await;
+        assert_eq!(
+            continue_move(&restored, &successor).await.moved.0,
+            100 - FEE
+        );
+        assert!(
+            third
+                .moves()
+                .start_move(&restored, &restored.mnemonic)
+                .await
+                .is_err()
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn later_income_reaches_the_owner_although_a_thief_has_moved_the_wallet() {
+    for kind in KINDS {
+        let world = World::start().await;
+        let stolen = world.create_funded_wallet_of(kind, 100).await;
+        let employer = world.create_funded_wallet_of(kind, 100).await;
+        let wage_request = stolen.issue_request(RequestKind::Standing).await;
+        let invoice = stolen.issue_request(RequestKind::Invoice).await;
+        assert_eq!(try_payment(&employer, "sale", &invoice).await, "settled");
+        stolen.pay_member("rent", REMOTE_SHARD, 10).await;
+        let thief = world.create_wallet_of_kind(kind).await;
+        start_move(&stolen, &thief).await;
+        continue_move(&stolen, &thief).await;
+
+        let (old, new) = (
+            restore_device(&stolen).await,
+            world.create_wallet_of_kind(kind).await,
+        );
+        let options = PaymentOptions::default();
+        let refusal = old.moves().continue_move(&new, &options).await;
+        assert_eq!(refusal.unwrap_err().code(), "invalid_argument");
+        for (successor, mnemonic) in [(&new, &thief.mnemonic), (&old, &old.mnemonic)] {
+            let refusal = old.moves().start_move(successor, mnemonic).await;
+            assert_eq!(refusal.unwrap_err().code(), "invalid_argument");
+        }
+        start_move(&old, &new).await;
+        assert!(new.moves().start_move(&old, &old.mnemonic).await.is_err());
+        assert_eq!(
+            old.moves()
+                .read_state()
+                .await
+                .unwrap()
+                .unwrap()
+                .derived_first_day,
+            None
+        );
+        let report = continue_move(&old, &new).await;
+        assert_eq!((report.moved.0, report.unsaved_id_count > 0), (0, true));
+
+        assert_eq!(
+            try_payment(&employer, "wage", &wage_request).await,
+            "settled"
+        );
+        let report = continue_move(&old, &new).await;
+        assert_eq!((report.moved.0, report.unsaved_id_count), (5 - FEE, 0));
+        assert_eq!(fetch_balance(&new).await, 5 - 2 * FEE);
+        let sources = old.moves().list_income_sources().await.unwrap();
+        let amounts = sources.iter().map(|source| source.last_amount.unwrap().0);
+        assert_eq!(Vec::from_iter(amounts), [5, 100]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn move_forwards_the_refund_of_a_payment_in_transit() {
+    for kind in KINDS {
+        let world = World::start().await;
+        let old = world.create_funded_wallet_of(kind, 100).await;
+        let new = world.create_wallet_of_kind(kind).await;
+        world.start_refunds(REMOTE_SHARD).await;
+        let request = old.build_payment("rent", REMOTE_SHARD, 10);
+        let outcome = old.pay(&request, &build_options(WaitTarget::Saved)).await;
+        assert_eq!(outcome.unwrap().status, PaymentStatus::Saved);
+        start_move(&old, &new).await;
+        continue_move(&old, &new).await;
+        assert_eq!(old.read_status("rent").await, PaymentStatus::Refunded);
+        assert_eq!(fetch_balance(&old).await, 0);
+        assert!(fetch_balance(&new).await >= 100 - 4 * FEE);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn unpaid_wage_refuses_a_move_to_another_shard() {
+    let (world, options) = (World::start().await, build_options(WaitTarget::Settled));
+    let old = world.create_funded_wallet(100).await;
+    world.start_refunds(REMOTE_SHARD).await;
+    let plan = old
+        .plan_payroll(None, build_wages(&world, 2), &options)
+        .await;
+    old.run_payroll(&plan.unwrap(), &options).await.unwrap();
+    let error = derive_successor(&old, REMOTE_SHARD).await.err().unwrap();
+    assert!(error.to_string().contains("has unpaid wages"), "{error}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn move_takes_the_clear_balance_and_many_small_notes() {
+    let world = World::start().await;
+    let old = world.create_funded_wallet_of(WalletKind::Scan, 100).await;
+    let unshield = PaymentRequest::new(Operation::Unshield { amount: 100 - FEE });
+    old.pay(&unshield, &PaymentOptions::default())
+        .await
+        .unwrap();
+    let income = PaymentUri::from(old.address()).plan_output(10);
+    world.save_transactions([world.build_transaction(HOME_SHARD, vec![income; 9])]);
+    let new = world.create_wallet().await;
+    start_move(&old, &new).await;
+    // The unshield, the shield, one sweep and the payment cost a fee each.
+    assert_eq!(continue_move(&old, &new).await.moved.0, 190 - 4 * FEE);
+    assert_eq!(old.get_balance().await.unwrap(), Default::default());
+}

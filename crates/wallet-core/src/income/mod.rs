@@ -1,0 +1,204 @@
+//! Proofs of chosen received payments. `docs/income-proofs.md` states what they prove.
+//!
+//! Anyone can pay a second wallet of their own, so the ledger alone shows no income. The payer signs each
+//! payment under a published identity, and the payee signs a selection for one verifier.
+
+mod evidence;
+mod statement;
+
+use std::collections::BTreeMap;
+
+use serde::Serialize;
+use shardnote_protocol::{
+    address::Address,
+    amount::Amount,
+    committee_tracker::CommitteeTracker,
+    network::Network,
+    text::{Memo, PaymentId},
+};
+
+pub use self::statement::{
+    ConfirmedIncome, IncomeProof, MAX_INCOME_PAYMENT_COUNT, MAX_INCOME_TEXT_LENGTH, PayerIdentity,
+    PaymentConfirmation,
+};
+use self::statement::{check_payment_count, reject};
+use crate::{
+    disclosure::create_disclosure,
+    error::{Result, WalletError},
+    gateways::Gateways,
+    payment::Payment,
+    platform::Platform,
+    spend::Payer,
+    status::Direction,
+};
+
+/// What a verified [`IncomeProof`] shows. The fields are the keys of its JSON form.
+#[derive(Clone, PartialEq, Eq, Serialize)]
+pub struct VerifiedIncome {
+    /// Oldest first.
+    pub payments: Vec<ConfirmedIncome>,
+    pub total: Amount,
+}
+
+shardnote_protocol::impl_redacted_debug!(VerifiedIncome);
+
+/// The calls of a payer, a payee and a verifier.
+pub struct Income<'a>(pub(crate) &'a Payer);
+
+impl Income<'_> {
+    /// Returns the identity under which the wallet confirms its payments. A restore has the same.
+    pub fn get_identity(&self) -> Result<PayerIdentity> {
+        Ok(PayerIdentity::derive(self.0.get_spending_key()?))
+    }
+
+    /// Signs the wallet's settled payments to `address`, as of the last sync: those of `ids`, or else the
+    /// newest [`MAX_INCOME_PAYMENT_COUNT`]. It downloads the epoch of each.
+    pub async fn confirm_payments(
+        &self,
+        address: &Address,
+        ids: &[PaymentId],
+        payee_name: &Memo,
+    ) -> Result<PaymentConfirmation> {
+        let (context, key) = (&self.0.context, self.0.get_spending_key()?);
+        if context.account.owns_address(address) {
+            return Err(WalletError::from_invalid_argument(
+                "the address is the wallet's own, and a payment to oneself is no income",
+            ));
+        }
+        let address = address.clone();
+        let payments = context
+            .read_store(move |store| store.list_live_payments(&address, Direction::Outgoing));
+        let payments = select_payments(payments.await?, ids)?;
+        let disclosures = payments
+            .into_iter()
+            .map(create_disclosure)
+            .collect::<Result<Vec<_>>>()?;
+        let (network_id, payer) = (*context.genesis().id(), self.get_identity()?);
+        let mut statements = Vec::new();
+        for disclosures in disclosures.chunk_by(|left, right| left.epoch == right.epoch) {
+            let epoch = evidence::fetch_epoch(context, disclosures[0].epoch).await?;
+            for disclosure in disclosures {
+                let statement = evidence::build_statement(
+                    &epoch,
+                    disclosure,
+                    network_id,
+                    payer,
+                    payee_name.clone(),
+                );
+                let statement = statement.ok_or(WalletError::Corrupt {
+                    detail: "the ledger lacks a settled payment",
+                })?;
+                statements.push(statement.sign(key));
+            }
+        }
+        Ok(PaymentConfirmation(statements))
+    }
+
+    /// Signs the payments of `confirmations` that have `ids` in the wallet's history, or else all of them,
+    /// for the verifier who has chosen `challenge`. It makes no request.
+    pub fn create_proof(
+        &self,
+        confirmations: &[PaymentConfirmation],
+        ids: &[PaymentId],
+        challenge: &str,
+    ) -> Result<IncomeProof> {
+        let account = &self.0.context.account;
+        account.check_not_till()?;
+        let statements = confirmations
+            .iter()
+            .flat_map(|confirmation| &confirmation.0);
+        let mut statements = BTreeMap::from_iter(
+            statements.map(|signed| (signed.statement.describe_payment().id, signed)),
+        );
+        let ids = Vec::from_iter(ids.iter().map(PaymentId::to_string));
+        if let Some(id) = ids.iter().find(|&id| !statements.contains_key(id)) {
+            let detail = format!("no confirmation has the payment with id=\"{id}\"");
+            return Err(WalletError::from_invalid_argument(detail));
+        }
+        statements.retain(|id, _| ids.is_empty() || ids.contains(id));
+        if !(statements.values()).all(|signed| account.owns_address(&signed.statement.address)) {
+            return Err(WalletError::from_invalid_argument(
+                "a confirmation is of a payment to another wallet; after a move, the old wallet proves its own income",
+            ));
+        }
+        let mut statements = Vec::from_iter(statements.into_values().cloned());
+        statements.sort_by_key(|signed| signed.statement.timestamp_ms);
+        IncomeProof::sign(statements, &account.viewing_key, challenge)
+    }
+
+    /// Like [`IncomeProof::verify`], through the wallet's gateways.
+    pub async fn verify_proof(
+        &self,
+        proof: &IncomeProof,
+        payers: &[PayerIdentity],
+        challenge: &str,
+    ) -> Result<VerifiedIncome> {
+        let context = &self.0.context;
+        verify_proof(
+            proof,
+            payers,
+            challenge,
+            &context.gateways,
+            context.committees(),
+        )
+        .await
+    }
+}
+
+impl IncomeProof {
+    /// Checks rules INCOME-2 and INCOME-3, with one small request for each payment. `payers` must come
+    /// from a source that the verifier trusts, and never from the payee.
+    pub async fn verify(
+        &self,
+        payers: &[PayerIdentity],
+        challenge: &str,
+        network: &Network,
+        platform: impl Into<Platform>,
+    ) -> Result<VerifiedIncome> {
+        let committees = CommitteeTracker::new(network.genesis.clone(), &network.key_changes);
+        let gateways = Gateways::new(network, &committees, &platform.into())?;
+        verify_proof(self, payers, challenge, &gateways, &committees).await
+    }
+}
+
+async fn verify_proof(
+    proof: &IncomeProof,
+    payers: &[PayerIdentity],
+    challenge: &str,
+    gateways: &Gateways,
+    committees: &CommitteeTracker,
+) -> Result<VerifiedIncome> {
+    let mut payments = Vec::new();
+    for statement in proof.verify_signatures(committees.genesis().id(), payers, challenge)? {
+        if evidence::fetch_minted_leaf(gateways, committees, statement).await?
+            != statement.leaf.compute_hash()
+        {
+            return Err(reject("the ledger does not hold one of its payments"));
+        }
+        payments.push(statement.describe_payment());
+    }
+    payments.sort_by_key(|payment| payment.timestamp_ms);
+    let total =
+        (payments.iter()).try_fold(0u64, |total, payment| total.checked_add(payment.amount.0));
+    let total = Amount(total.ok_or_else(|| reject("its total exceeds the largest amount"))?);
+    Ok(VerifiedIncome { payments, total })
+}
+
+/// `payments` are the wallet's live payments to one address, oldest first.
+fn select_payments(mut payments: Vec<Payment>, ids: &[PaymentId]) -> Result<Vec<Payment>> {
+    payments.retain(|payment| payment.amount > 0);
+    if ids.is_empty() {
+        payments.retain(|payment| create_disclosure(payment.clone()).is_ok());
+        payments.drain(..payments.len().saturating_sub(MAX_INCOME_PAYMENT_COUNT));
+    } else {
+        payments.retain(|payment| ids.contains(&payment.id));
+    }
+    if payments.is_empty()
+        || !ids
+            .iter()
+            .all(|id| payments.iter().any(|payment| payment.id == *id))
+    {
+        return Err(WalletError::UnknownPayment);
+    }
+    check_payment_count(payments.len()).map(|()| payments)
+}

@@ -1,0 +1,12 @@
+-- The wallet to which this directory forwards its income (rule MOVE-1).
+CREATE TABLE successor (
+    row_id INTEGER PRIMARY KEY CHECK (row_id = 0),
+    successor BLOB NOT NULL
+) STRICT;
+
+-- The first day of the successor that this directory has derived for each shard (rule MOVE-2).
+CREATE TABLE successor_days (shard INTEGER PRIMARY KEY, first_day INTEGER NOT NULL) STRICT;
+
+-- The digests of the ids and payees of earlier wallets (rule MOVE-4). `is_saved` is 1 once a
+-- transaction of this wallet holds the digest.
+CREATE TABLE inherited_ids (digest BLOB PRIMARY KEY, is_saved INTEGER NOT NULL) STRICT, WITHOUT ROWID;

@@ -1,0 +1,19 @@
+# Moving a wallet to another shard or mnemonic
+
+**Problem.** A commitment fixes its shard and its owner, so a move is a payment to another wallet. Locks and heads of two wallets never
+conflict, so each could pay the same id. After a theft, the old wallet's ledger records are also the thief's to write.
+
+| Question | Options | Chosen |
+|---|---|---|
+| Resuming | A stored state machine; one payment under a reserved id; compare both wallets and do what is missing | Compare. "Pay everything" is idempotent, so the same call resumes and forwards. A thief could cancel a reserved id, so each id is random behind a keyed prefix |
+| Where forwarded money goes | The address of the move on the ledger; a local record | Local. With the first, a thief's move would make the owner's restored copy forward every wage to the thief |
+| Not losing new words | Print them, then move; store them encrypted; require them as input | Input. A kill after printing, or a script that drops stdout, then moves nothing. The keystore is unchanged |
+| Words of a move to another shard | New ones; derived from the old keys | Derived, so the paper backup stays valid. A mnemonic holds its first day, so the move's id records that day |
+| Old ids after a restore of the new wallet | Forget them; the old seed in two memos; a Bloom filter; 8-byte digests in the new wallet's own outputs | Digests, 120 for a fee. The seed would make each host restore a chain of wallets, and a filter refuses unused ids |
+| Copies that have missed the move | Wait one anchor window, 120 epochs; sync once more after the last note is spent | Sync. Such a copy has only notes from before the move, and a later note comes with the block of the move |
+
+**Remaining cases.** Both need a fee that does not exist. An empty wallet cannot tell its other copies, and an empty successor cannot
+save the digests. The next call with money closes both.
+
+**Cost.** Each payment makes three more indexed reads. The history does not show which payees were invoices, so every payee gets a digest:
+an employer of 200,000 workers needs about 1,700 transactions after its money has moved.
