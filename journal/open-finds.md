@@ -10,10 +10,8 @@ Models that tested or fixed the product found these.
 | A wiped node whose file lacks changes of all 9 other seats finds no peer. The current file ends that | On real processes |
 | Cancelling a payment that is pending in this directory and has reached no node blocks its notes for up to 120 epochs. `cancel` on another copy ends that | On real processes |
 | `"new_sale": true` gets 503 from a scan wallet's `serve` that has lost all gateways | On real processes |
-| A light wallet's amendment that loses a race reports its unsaved `revision` in the error. `payment` is correct | Once |
 | A light wallet's `serve` syncs for a chosen id and for some lookups, which shows their times to its gateway | By reading |
 | A payment that `recover` credits to a request is `recovered`, for no request, on other devices | By reading |
-| After an amendment, a copy without the newest file lists withdrawn refunded wages as unpaid until the payroll ends | By reading |
 | A node buffers at most 8 MiB for a client that is no gateway, so `recovery` cannot send it a larger notarized branch | By reading |
 | Read fences of 64 busy shards delay the feed by up to 0.7 s if ingest has no spare core | Once, with mock nodes |
 | No test replaces `copy_that_an_earlier_release_has_synced_pays_a_refunded_invoice`, or covers a recovery with full disks or an outdated network file | By reading |

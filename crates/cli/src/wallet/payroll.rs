@@ -220,7 +220,7 @@ fn describe_plan(plan: &PayrollResult, reading: &Reading) -> String {
         "Payroll {}, {}revision {}\nFile:    {row_count} wages, total {}\n{reading}",
         plan.id,
         if plan.saves_revision { "new " } else { "" },
-        plan.revision,
+        plan.revision.expect("only a run removes the revision"),
         plan.total
     );
     if plan.due_count < row_count {

@@ -97,7 +97,10 @@ pub(super) struct PayrollResult {
     pub id: String,
     pub payments: Vec<WageResult>,
     pub total: Amount,
-    pub revision: u32,
+    /// `None` after a run that has not saved it.
+    pub revision: Option<u32>,
+    #[serde(skip)]
+    is_revision_saved: bool,
     pub plan_digest: PlanDigest,
     pub saves_revision: bool,
     pub amends_revision: Option<u32>,
@@ -227,10 +230,17 @@ pub(super) fn describe_unpaid_wages(wages: &[UnpaidWage]) -> String {
         part_index,
         to,
         amount,
+        may_be_withdrawn,
         ..
     } in wages.iter().take(MAX_LINE_COUNT)
     {
-        text += &format!("         {amount} to {to} (--id \"{id}\" --part {part_index})\n");
+        text += &format!("         {amount} to {to} (--id \"{id}\" --part {part_index})");
+        text += match may_be_withdrawn {
+            true => {
+                ", unless an amendment has withdrawn it; --dry-run with the newest file tells\n"
+            }
+            false => "\n",
+        };
     }
     if wages.len() > MAX_LINE_COUNT {
         text += "         --json lists all of them\n";
@@ -355,7 +365,8 @@ impl PayrollResult {
             id,
             payments,
             total: plan.total,
-            revision: plan.revision,
+            revision: Some(plan.revision),
+            is_revision_saved: wallet.is_revision_saved(plan).await?,
             plan_digest: plan.plan_digest,
             saves_revision: plan.saves_revision,
             amends_revision: plan.amends_revision,
@@ -375,6 +386,7 @@ impl PayrollResult {
 
     /// Sets `failure` unless the run, which ended with `outcome`, has paid every wage.
     pub fn with_outcome(mut self, outcome: Result<(), WalletError>) -> Self {
+        self.revision = self.revision.filter(|_| self.is_revision_saved);
         let unpaid_count = self.payments.iter().filter(|wage| wage.is_due()).count();
         let mut failure = match outcome {
             Err(error) => Failure::new(&error),

@@ -1,5 +1,7 @@
 //! Rule LOCK-6 in a light wallet, whose head holds the revisions and is their barrier.
 
+use std::collections::BTreeSet;
+
 use shardnote_light_wallet::ReadMethod;
 use shardnote_protocol::text::Memo;
 use shardnote_wallet_core::{PartSelector, PaymentOptions, Wage, WaitTarget, error::WalletError};
@@ -71,6 +73,15 @@ async fn every_device_reads_appends_and_amendments() {
 
     // The payout of this amendment spends a refunded note besides the head.
     assert_eq!(run_file(&tablet, &wages[..3], Some(2)).await.unwrap(), 1);
+    for (device, expected_wages) in [
+        (&tablet, vec![(20, false), (30, false)]),
+        (&phone, vec![(40, true), (20, false), (30, false)]),
+    ] {
+        device.sync().await.unwrap();
+        let wages = device.list_unpaid_wages().await.unwrap().into_iter();
+        let wages = BTreeSet::from_iter(wages.map(|wage| (wage.amount.0, wage.may_be_withdrawn)));
+        assert_eq!(wages, BTreeSet::from_iter(expected_wages));
+    }
     let (id, options) = (ID.parse().unwrap(), build_amendment_options(None));
     let mark = tablet.mark_wage_paid(&id, PartSelector::Line(2), &options);
     assert_eq!(mark.await.unwrap().amount, 20);
@@ -102,4 +113,30 @@ async fn no_device_pays_a_cancelled_payroll() {
         "{result:?}"
     );
     assert_state(&phone, "cancelled 1", 1000 - 2 * FEE).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn amendment_that_loses_a_race_has_no_saved_revision() {
+    let world = World::start().await;
+    let phone = world.create_funded_wallet(1000).await;
+    let (tablet, wages) = (phone.copy_database(), build_wages(&world, [10, 20, 30]));
+    world.start_refunds(REMOTE_SHARD).await;
+    run_file(&phone, &wages, None).await.unwrap();
+    let options = build_amendment_options(Some(1));
+    let loser = tablet
+        .plan_payroll(ID.parse().ok(), wages[..1].into(), &options)
+        .await
+        .unwrap();
+    let winner = phone
+        .plan_payroll(ID.parse().ok(), wages[..2].into(), &options)
+        .await
+        .unwrap();
+    phone.run_payroll(&winner, &options).await.unwrap();
+    let error = tablet.run_payroll(&loser, &options).await.unwrap_err();
+    assert_eq!(
+        (error.code(), loser.revision),
+        ("payroll_changed", winner.revision)
+    );
+    assert!(tablet.is_revision_saved(&winner).await.unwrap());
+    assert!(!tablet.is_revision_saved(&loser).await.unwrap());
 }

@@ -221,8 +221,12 @@ fn build_moved_successor_error() -> WalletError {
 fn check_payrolls_finished(store: &Store) -> Result<()> {
     let mut wages = store.list_payments()?;
     wages.retain(Payment::is_wage);
-    let mut unfinished_ids =
-        Vec::from_iter(store.list_unpaid_wages()?.into_iter().map(|wage| wage.id));
+    let mut unfinished_ids = Vec::from_iter(
+        store
+            .list_unpaid_wages()?
+            .into_iter()
+            .map(|(wage, _)| wage.id),
+    );
     for id in std::collections::BTreeSet::from_iter(wages.into_iter().map(|wage| wage.id)) {
         let state = store.read_payroll_state(&id, false)?;
         if matches!(

@@ -17,7 +17,10 @@ mod run;
 pub(crate) use self::{
     marks::mark_wage_paid,
     plan::plan_payroll,
-    results::{list_unpaid_wages, list_wage_results, read_payroll_revision, sum_previous_wages},
+    results::{
+        is_revision_saved, list_unpaid_wages, list_wage_results, read_payroll_revision,
+        sum_previous_wages,
+    },
     rounds::run_barriers,
     run::run_payroll,
 };

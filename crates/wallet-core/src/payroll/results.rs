@@ -43,6 +43,8 @@ pub struct UnpaidWage {
     pub to: String,
     pub amount: Amount,
     pub memo: String,
+    /// It was refunded before an amendment whose file this directory has not read, so it may not be owed.
+    pub may_be_withdrawn: bool,
 }
 
 /// The newest revision of a payroll. The fields are the keys of its JSON form.
@@ -152,7 +154,8 @@ pub(crate) fn list_unpaid_wages(store: &Store) -> Result<Vec<UnpaidWage>> {
     let wages = store
         .list_unpaid_wages()?
         .into_iter()
-        .map(|wage| UnpaidWage {
+        .map(|(wage, may_be_withdrawn)| UnpaidWage {
+            may_be_withdrawn,
             id: wage.id.to_string(),
             part_index: wage.part_index,
             to: wage
@@ -163,6 +166,17 @@ pub(crate) fn list_unpaid_wages(store: &Store) -> Result<Vec<UnpaidWage>> {
             memo: wage.memo.to_string(),
         });
     Ok(wages.collect())
+}
+
+/// Tells whether the ledger has the revision of `plan`. Another copy's amendment can take its number.
+pub(crate) async fn is_revision_saved(context: &Context, plan: &PayrollPlan) -> Result<bool> {
+    let id = plan.id.clone();
+    let revisions = context
+        .read_store(move |store| store.list_revisions(&id))
+        .await?;
+    let expected = (plan.revision, plan.plan_digest);
+    Ok(!plan.saves_revision
+        || (revisions.iter()).any(|(saved, _)| (saved.number, saved.digest) == expected))
 }
 
 pub(crate) fn read_payroll_revision(

@@ -35,7 +35,7 @@ impl Store<'_> {
     }
 
     /// Returns the saved revisions of `id` with the heights of their blocks, oldest first.
-    pub(super) fn list_revisions(&self, id: &PaymentId) -> Result<Vec<(Revision, u64)>> {
+    pub(crate) fn list_revisions(&self, id: &PaymentId) -> Result<Vec<(Revision, u64)>> {
         self.sql.query_rows(
             "SELECT revision, height FROM payroll_revisions WHERE id = ?1 ORDER BY number",
             &[&Blob(id)],

@@ -204,9 +204,7 @@ impl Store<'_> {
             return Ok(Vec::new());
         }
         let mut wages = history.wages.clone();
-        if let PayrollVersion::Saved(revision) = history.version
-            && let Some(wage_digests) = self.read_payroll_file(&history.id, revision.digest)?
-        {
+        if let Some(wage_digests) = self.read_newest_file(history)? {
             let attempts = match_wages(wages, &wage_digests).0;
             wages = attempts.into_iter().flatten().collect();
             wages.sort_by_key(|wage| wage.payment.part_index);
@@ -215,12 +213,24 @@ impl Store<'_> {
         Ok(wages)
     }
 
-    /// Returns the results of [`Self::list_owed_refunds`] for all payrolls.
-    pub(crate) fn list_unpaid_wages(&self) -> Result<Vec<Payment>> {
+    /// Returns the wages of the newest revision, if this directory has read its file.
+    fn read_newest_file(&self, history: &PayrollHistory) -> Result<Option<Vec<Digest>>> {
+        (history.version.plan_digest()).map_or(Ok(None), |digest| {
+            self.read_payroll_file(&history.id, digest)
+        })
+    }
+
+    /// Returns the results of [`Self::list_owed_refunds`] for all payrolls, each with whether an
+    /// amendment may have withdrawn it.
+    pub(crate) fn list_unpaid_wages(&self) -> Result<Vec<(Payment, bool)>> {
         let mut wages = Vec::new();
         for id in self.list_refunded_payrolls()? {
-            let refunds = self.list_owed_refunds(&self.read_payroll_history(&id)?)?;
-            wages.extend(refunds.into_iter().map(|wage| wage.payment));
+            let history = self.read_payroll_history(&id)?;
+            let has_file = self.read_newest_file(&history)?.is_some();
+            wages.extend(self.list_owed_refunds(&history)?.into_iter().map(|wage| {
+                let may_be_withdrawn = !has_file && wage.payment.height < history.amendment_height;
+                (wage.payment, may_be_withdrawn)
+            }));
         }
         Ok(wages)
     }
