@@ -14,7 +14,8 @@ use crate::{
 /// `account` is that of the member who checks, if a wallet is open.
 async fn verify_proof(network: &Network, account: Option<&Account>, text: &str) -> Result<JsValue> {
     let network_id = network.genesis.id();
-    let disclosure = Disclosure::from_text(text, network_id).map_err(Failure::from_proof_error)?;
+    let disclosure = Disclosure::from_text(text, network_id)
+        .map_err(|error| Failure::from_text_error("invalid_proof", error))?;
     let payment = disclosure.verify(network, create_platform()).await?;
     let address = disclosure.address;
     Ok(convert_to_js(&json!({

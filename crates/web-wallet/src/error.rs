@@ -19,7 +19,7 @@ pub struct Failure {
 }
 
 impl Failure {
-    fn new(code: &'static str, number: Option<usize>, cause: impl ToString) -> Self {
+    pub fn new(code: &'static str, number: Option<usize>, cause: impl ToString) -> Self {
         Self {
             code,
             detail: cause.to_string(),
@@ -27,11 +27,11 @@ impl Failure {
         }
     }
 
-    /// Converts the error of a proof's text form.
-    pub fn from_proof_error(error: AddressError) -> Self {
+    /// Converts the error of a text form that is no payee.
+    pub fn from_text_error(code: &'static str, error: AddressError) -> Self {
         match error {
             AddressError::WrongNetwork { .. } => error.into(),
-            _ => Self::new("invalid_proof", None, error),
+            _ => Self::new(code, None, error),
         }
     }
 }

@@ -21,7 +21,7 @@ pub use self::statement::{
     ConfirmedIncome, IncomeProof, MAX_INCOME_PAYMENT_COUNT, MAX_INCOME_TEXT_LENGTH, PayerIdentity,
     PaymentConfirmation,
 };
-use self::statement::{check_payment_count, reject};
+use self::statement::{SignedStatement, check_payment_count, reject};
 use crate::{
     disclosure::create_disclosure,
     error::{Result, WalletError},
@@ -94,6 +94,22 @@ impl Income<'_> {
         Ok(PaymentConfirmation(statements))
     }
 
+    /// Returns the distinct payments of `confirmations` that this wallet can prove, oldest first.
+    pub fn list_confirmed_payments(
+        &self,
+        confirmations: &[PaymentConfirmation],
+    ) -> Vec<ConfirmedIncome> {
+        let statements = list_distinct_statements(confirmations).into_iter();
+        (statements.filter(|signed| {
+            self.0
+                .context
+                .account
+                .owns_address(&signed.statement.address)
+        }))
+        .map(|signed| signed.statement.describe_payment())
+        .collect()
+    }
+
     /// Signs the payments of `confirmations` that have `ids` in the wallet's history, or else all of them,
     /// for the verifier who has chosen `challenge`. It makes no request.
     pub fn create_proof(
@@ -104,25 +120,21 @@ impl Income<'_> {
     ) -> Result<IncomeProof> {
         let account = &self.0.context.account;
         account.check_not_till()?;
-        let statements = confirmations
+        let mut statements = list_distinct_statements(confirmations);
+        let get_id = |signed: &SignedStatement| signed.statement.derive_payment_id();
+        if let Some(id) = ids
             .iter()
-            .flat_map(|confirmation| &confirmation.0);
-        let mut statements = BTreeMap::from_iter(
-            statements.map(|signed| (signed.statement.describe_payment().id, signed)),
-        );
-        let ids = Vec::from_iter(ids.iter().map(PaymentId::to_string));
-        if let Some(id) = ids.iter().find(|&id| !statements.contains_key(id)) {
+            .find(|&id| !statements.iter().any(|signed| get_id(signed) == *id))
+        {
             let detail = format!("no confirmation has the payment with id=\"{id}\"");
             return Err(WalletError::from_invalid_argument(detail));
         }
-        statements.retain(|id, _| ids.is_empty() || ids.contains(id));
-        if !(statements.values()).all(|signed| account.owns_address(&signed.statement.address)) {
+        statements.retain(|signed| ids.is_empty() || ids.contains(&get_id(signed)));
+        if !(statements.iter()).all(|signed| account.owns_address(&signed.statement.address)) {
             return Err(WalletError::from_invalid_argument(
                 "a confirmation is of a payment to another wallet; after a move, the old wallet proves its own income",
             ));
         }
-        let mut statements = Vec::from_iter(statements.into_values().cloned());
-        statements.sort_by_key(|signed| signed.statement.timestamp_ms);
         IncomeProof::sign(statements, &account.viewing_key, challenge)
     }
 
@@ -182,6 +194,25 @@ async fn verify_proof(
         (payments.iter()).try_fold(0u64, |total, payment| total.checked_add(payment.amount.0));
     let total = Amount(total.ok_or_else(|| reject("its total exceeds the largest amount"))?);
     Ok(VerifiedIncome { payments, total })
+}
+
+/// Returns the last statement of each payment, oldest payment first.
+fn list_distinct_statements(confirmations: &[PaymentConfirmation]) -> Vec<SignedStatement> {
+    let statements = confirmations
+        .iter()
+        .flat_map(|confirmation| &confirmation.0);
+    let add_key = |signed: &SignedStatement| {
+        (
+            (
+                signed.statement.timestamp_ms,
+                signed.statement.derive_payment_id(),
+            ),
+            signed.clone(),
+        )
+    };
+    BTreeMap::from_iter(statements.map(add_key))
+        .into_values()
+        .collect()
 }
 
 /// `payments` are the wallet's live payments to one address, oldest first.

@@ -17,7 +17,7 @@ use shardnote_protocol::{
     poseidon::Domain,
     settlement::Leaf,
     signature::{PublicKey, Signature, SigningKey},
-    text::Memo,
+    text::{Memo, PaymentId},
     tree::{BATCH_TREE_DEPTH, MerklePath},
 };
 use zeroize::Zeroizing;
@@ -150,9 +150,14 @@ impl Statement {
         }
     }
 
+    /// Returns the id in the payee's history.
+    pub fn derive_payment_id(&self) -> PaymentId {
+        derive_payment_id(&self.note.compute_commitment().to_bytes())
+    }
+
     pub fn describe_payment(&self) -> ConfirmedIncome {
         ConfirmedIncome {
-            id: derive_payment_id(&self.note.compute_commitment().to_bytes()).to_string(),
+            id: self.derive_payment_id().to_string(),
             payer: self.payer.to_text(&self.network_id),
             payee_name: self.payee_name.to_string(),
             amount: Amount(self.note.value),
