@@ -15,3 +15,57 @@ question 2 without more machines.
 
 The trial of all steps on one machine, at 5280573, already failed: a wallet that chose the paused operator waited 3 s for it, so 11 of 200 member payments
 were late. The first run therefore measures settlement through the outage without member payments, and the member path without the outage.
+
+## The first run: all three answers are bad
+
+The build was 5280573 with the `dist` profile. The hosts had IFMA, were in four sites 20 ms apart, and lost no packets. Each node had one worker thread.
+Proofs were simulated and really verified. Each table is one run. The median host lost 0.3 to 0.4 cores to steal, and the worst 2.5 of 4 or 4 of 6.
+The cluster ran for 16 minutes and cost 219 core-hours.
+
+### Settlement with a lost site
+
+20,000/s for 165 s. One host of every zone was paused for 100 of every 200 ms from second 20. The first site was cut off from second 40 to 100, lost
+power at 125, and restarted at 137.
+
+| Seconds | Condition | p99 of the 5 s windows (ms) | Refused, unsent or refunded |
+|---|---|---|---|
+| 0 to 20 | Healthy | 1,670; 900; 910; 790 | 0 |
+| 20 to 40 | Slow hosts | 750 to 780 | 0 |
+| 40 to 50 | Also cut off | 1,380; 1,240 | 0 |
+| 50 to 105 | The same, and the return | 2,410 to infinite | 31,718 |
+| 105 to 120 | Slow hosts | 850 to 1,000 | 0 |
+| 120 to 145 | Also without power | 910 to infinite | 5,627 |
+| 145 to 165 | Slow hosts | 690 to 730 | 0 |
+
+Of 3.3 million transfers, 12,611 were refused, 22,824 were refunded and 1,910 were never sent. The slowest settled one took 11.9 s. The checker found
+nothing but late transfers. 32 of 1,314 seals with transfers mixed fewer than 2,000; in the healthy run below, none of 391 did.
+
+**Cause.** Nearly all refusals named the backlog of zone 1 or zone 5, at the times when the paused host of that zone also lost 1 to 2 of its 4 cores.
+One thread then gets about 0.25 cores, and a zone node needs 0.28 at only 2,500 transfers/s. That seat fell 38 blocks behind while the other nine voted
+without it. Once it was needed, it verified proposals 4 s late, and its zone made 2 blocks in 20 s. The shard nodes of the same hosts mostly kept up,
+because their cost for each block falls with the block rate. A zone node's cost for each report does not.
+
+**Wrong guess.** The reproduction on one machine has 2 shards, so its zone gets a quarter of the reports. We had taken the transfer rate for the load
+that matters, and had read the failure at 15,300/s in [zone-outputs.md](zone-outputs.md) as a limit far above the peak.
+
+### The member path
+
+20,000/s for 50 s without a fault, of which 300/s were member payments. Each operator had two ingest partitions, one serving and one sync machine.
+
+| | Result |
+|---|---|
+| Waits that showed `paid` | 2 of 14,997. The others did not end within 60 s |
+| Daily syncs that completed | 0 of 346. The tables were tens of thousands of leaves behind |
+| Payer, p50 and p99 | 1,160 and 9,160 ms; 2 failed |
+| Settlement of all transfers, p50 and p99 | 261 and 1,030 ms; across shards 543 and 1,192 ms |
+| Cores of an ingest partition; of serving; of sync | 2.5 to 3.5; 1.5 to 3.1; 0.3 to 2.4 |
+| Cores of a shard node; of a zone node; of a root node | 0.29; 0.28; 0.27 |
+
+The mean cross-shard transfer waited 80 ms for its shard's block. A zone cited that block at an age of 105 ms, the root cited the zone's at 143 ms, a
+shard minted the seal at 93 ms, and stored the mint after 75 ms. That is no faster than 9e9d0dd was on other hosts, so rounds gained nothing visible.
+
+### 100,000 transfers/s
+
+For 30 s on an empty genesis, 95% settled, with a p50 of 852 ms. 119,105 were refused, and one generator fell 17 s behind and did not send 30,500. The
+limit was the hosts' CPU: five shard nodes of 0.50 cores, a parent and the tunnel left the busiest hosts 0.1 idle cores. 4% of the refusals with a cause
+named a zone, and none the root. The run says nothing about larger hosts.
