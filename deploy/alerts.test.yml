@@ -52,6 +52,22 @@ tests:
         eval_time: 15m
         exp_samples:
           - { labels: '{severity="page",alertname="AuditBehind"}', value: 1 }
+  - name: a backup that has stopped advancing
+    interval: 15s
+    input_series:
+      - *a
+      - *b
+      - *c
+      - *d
+      - *e
+      - { series: 'shardnote_backup_age_seconds', values: '0+15x60' }
+      - { series: 'shardnote_backup_snapshot_failed', values: '1x60' }
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 15m
+        exp_samples:
+          - { labels: '{severity="page",alertname="BackupStale"}', value: 1 }
+          - { labels: '{severity="ticket",alertname="BackupSnapshotFailed"}', value: 1 }
   - name: the only audit is down
     interval: 15s
     input_series: [*a, *b, *c, *d, *e, { series: 'up{job="shardnote-audit"}', values: '1x3 0x57' }]

@@ -31,6 +31,11 @@ groups:
         for: 5m
         labels: { severity: page }
         annotations: { summary: "No audit verifies the new blocks of {{ or $labels.chain \"any chain\" }}" }
+      - alert: BackupStale
+        expr: min(shardnote_backup_age_seconds) > 60 or max(up{job="shardnote-backup"}) == 0
+        for: 5m
+        labels: { severity: page }
+        annotations: { summary: "No backup has the last minute of the ledger" }
       - alert: ChainStalled
         expr: min by (chain) (shardnote_gateway_block_age_seconds) > 10
         for: 15s
@@ -100,6 +105,11 @@ groups:
         for: 2m
         labels: { severity: ticket }
         annotations: { summary: "{{ $labels.instance }} reports {{ $labels.code }}" }
+      - alert: BackupSnapshotFailed
+        expr: shardnote_backup_snapshot_failed == 1
+        for: 10m
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $labels.instance }} cannot update its snapshots" }
       - alert: TreeFilling
         expr: max(shardnote_gateway_tree_fill_ratio) >= 0.5
         labels: { severity: ticket }

@@ -15,6 +15,9 @@ scrape_configs:
   - job_name: shardnote-audit
     static_configs:
       - targets: ["audit-1.example:7190"]
+  - job_name: shardnote-backup
+    static_configs:
+      - targets: ["backup-1.example:7191"]
   - job_name: shardnote-gateway
     scheme: https
     # tls_config: { ca_file: ca.pem }  # for a private certificate authority

@@ -16,7 +16,7 @@ use shardnote_protocol::{
 };
 
 use crate::{
-    AuditError, AuditOptions, Context, Violation,
+    AppliedRecord, AuditError, AuditOptions, Context, Violation,
     source::{Downloader, POLL_INTERVAL},
     workspace::{PendingCitation, VerifiedChain},
 };
@@ -319,11 +319,14 @@ impl<'a> ChainAudit<'a> {
             let transaction_count = block.body.transactions().len() as u64;
             self.progress.new_transaction_count += transaction_count;
             let verified = &mut self.progress.verified;
-            verified.state = executed.state;
+            let parent = std::mem::replace(&mut verified.state, executed.state);
             verified.transaction_count += transaction_count;
             verified.pruned_block_count += u64::from(block.body.is_pruned());
             if let Some(RecoveryEntry::Own(record)) = block.header.recovery_entry() {
-                verified.recovery_records.push(record.clone());
+                verified.recovery_records.push(AppliedRecord {
+                    record: record.clone(),
+                    base_timestamp_ms: parent.header.context.timestamp_ms,
+                });
             }
             workspace.save_block(verified, &executed.writes, &citations)?;
         }

@@ -35,7 +35,7 @@ use crate::{
     workspace::Workspace,
 };
 pub use coordinator::ReportObserver;
-pub use report::{AuditReport, ChainReport, StaleChain, Violation};
+pub use report::{AppliedRecord, AuditReport, ChainReport, StaleChain, Violation};
 pub use source::{BlockSource, GatewaySource};
 
 /// What to audit.

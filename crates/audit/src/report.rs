@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;
 use shardnote_ledger::LedgerError;
 use shardnote_proof::VerifyError;
@@ -31,7 +32,15 @@ pub struct AuditReport {
     pub violations: Vec<Violation>,
     pub stale_chains: Vec<StaleChain>,
     /// Rule RESTART-1: each may have undone payments that no other chain had recorded.
-    pub recovery_records: Vec<RecoveryRecord>,
+    pub recovery_records: Vec<AppliedRecord>,
+}
+
+/// A recovery record in its chain.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct AppliedRecord {
+    pub record: RecoveryRecord,
+    /// Whatever the chain had saved after this time, and before it stopped, is undone.
+    pub base_timestamp_ms: u64,
 }
 
 /// The valid prefix of one chain.

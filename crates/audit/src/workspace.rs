@@ -16,11 +16,10 @@ use shardnote_protocol::{
     committee_tracker::KnownChange,
     digest::Digest,
     encoding::{decode, encode},
-    recovery::RecoveryRecord,
 };
 use shardnote_store::{Durability, Entry, Store, StoreError, Table, WriteBatch};
 
-use crate::AuditError;
+use crate::{AppliedRecord, AuditError};
 
 const CHAIN_KEY_PREFIX: &[u8] = b"audit_chain";
 const SCOPE_KEY: &[u8] = b"audit_scope";
@@ -35,7 +34,7 @@ pub(crate) struct VerifiedChain {
     pub state: ChainState,
     pub transaction_count: u64,
     pub pruned_block_count: u64,
-    pub recovery_records: Vec<RecoveryRecord>,
+    pub recovery_records: Vec<AppliedRecord>,
 }
 
 /// A citation that has not been compared with the cited block yet.

@@ -1,6 +1,7 @@
 //! The commands of the `shardnote` binary.
 
 mod audit;
+mod backup;
 pub mod ceremony;
 mod committee;
 mod connection;
@@ -38,6 +39,10 @@ pub enum Command {
     Status(status::StatusCommand),
     /// Re-verify every certificate, proof, nullifier, tree, mask and the supply, without keys
     Audit(audit::AuditCommand),
+    /// Copy the certified blocks of every chain into a directory, or verify such a backup
+    Backup(backup::BackupCommand),
+    /// Fill the empty data directory of a node from a backup
+    Restore(backup::RestoreCommand),
     /// Run a node of a shard, a zone or the root
     Node(servers::NodeCommand),
     /// Run a gateway
@@ -70,6 +75,8 @@ impl Command {
             Self::VerifyIncome(command) => command.run(),
             Self::Status(command) => command.run(),
             Self::Audit(command) => command.run(),
+            Self::Backup(command) => command.run(),
+            Self::Restore(command) => command.run(),
             Self::Node(command) => command.run(),
             Self::Gateway(command) => command.run(),
             Self::Ceremony(command) => command.run(),

@@ -29,6 +29,10 @@ pub enum NodeError {
         "path={path:?} exists: this key has been initialized, and a second initialization could make it vote twice"
     )]
     AlreadyInitialized { path: PathBuf },
+    #[error(
+        "path={path:?} exists and may hold later blocks than the backup; start the node instead, or move its data directory aside"
+    )]
+    DataExists { path: PathBuf },
     #[error("the data directory belongs to another network or to a chain other than chain={chain}")]
     ForeignStore { chain: ChainId },
     #[error("cannot start the mempool and delivery services: {cause}")]

@@ -45,8 +45,8 @@ use std::{
 };
 use tempfile::TempDir;
 
-const STORE_DIRECTORY: &str = "store";
-const HISTORY_DIRECTORY: &str = "history";
+pub(crate) const STORE_DIRECTORY: &str = "store";
+pub(crate) const HISTORY_DIRECTORY: &str = "history";
 const ROOT_BLOCK_DIRECTORY: &str = "root-blocks";
 /// Of the directory beside a zone node's key.
 const BATCH_EXTENSION: &str = "batches";
@@ -80,7 +80,7 @@ pub fn initialize(config: &NodeConfig) -> Result<(), NodeError> {
 }
 
 /// Locks `key_file` until the result is dropped. A killed process may hold the lock a little longer.
-fn lock_key(key_file: &Path) -> Result<File, NodeError> {
+pub(crate) fn lock_key(key_file: &Path) -> Result<File, NodeError> {
     let (file, path) = (
         File::open(key_file).map_err(NodeError::from_file_error(key_file))?,
         key_file.to_owned(),
@@ -342,7 +342,10 @@ pub fn open_store(data_directory: &Path) -> Result<Arc<FjallStore>, NodeError> {
 }
 
 /// The caller must hold the store, whose lock keeps other processes out of the data directory.
-fn open_history(config: &NodeConfig, membership: &Membership) -> Result<Arc<History>, NodeError> {
+pub(crate) fn open_history(
+    config: &NodeConfig,
+    membership: &Membership,
+) -> Result<Arc<History>, NodeError> {
     let directory = config.data_directory.join(HISTORY_DIRECTORY);
     let options = HistoryOptions::new(config.range_height_count);
     let (genesis, chain) = (membership.genesis.clone(), membership.local_peer.chain);

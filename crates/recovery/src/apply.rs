@@ -50,6 +50,20 @@ impl<E: Endpoints> Coordinator<'_, E> {
         Err(RecoveryError::NotResumed { chain })
     }
 
+    /// Tells whether `record` is the last one of its chain.
+    pub async fn is_applied(&self, record: &RecoveryRecord) -> bool {
+        self.find_applied_head(record).await.is_some()
+    }
+
+    /// Returns the timestamp of the proposal's base, unless the chain has continued.
+    pub async fn find_base_timestamp_ms(&self, proposal: &Proposal) -> Option<u64> {
+        let statuses = self.fetch_statuses(proposal.record.chain).await;
+        let notarized = proposal.branch.blocks.iter().map(|block| &block.header);
+        (notarized.chain(statuses.list_heads().map(|head| &head.header)))
+            .find(|header| header.compute_digest() == proposal.record.base_digest)
+            .map(|header| header.context.timestamp_ms)
+    }
+
     async fn find_applied_head(&self, record: &RecoveryRecord) -> Option<HeaderProof> {
         let statuses = self.fetch_statuses(record.chain).await;
         let head = statuses.find_newest_head()?;

@@ -106,7 +106,7 @@ fn restarts_after_a_record_has_abandoned_a_verified_block() {
     let report = resume_audit(&ledger, &store);
     assert!(report.is_ok(), "{report:?}");
     assert_eq!(
-        (report.transaction_count, report.recovery_records),
+        (report.transaction_count, list_records(report)),
         (0, vec![signed.record])
     );
 }

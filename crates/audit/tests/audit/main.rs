@@ -29,6 +29,7 @@ use shardnote_protocol::{
     header::{ShardStatus, ShardSummary, Summary},
     keys::Diversifier,
     pruning::{PRUNING_AGE_EPOCHS, PrunedBody},
+    recovery::RecoveryRecord,
     settlement::{AcceptMask, AnchorOpening, BatchHeader, Decision},
     testing::TestNetwork,
     text::PaymentId,
@@ -215,7 +216,12 @@ fn reports_each_recovery_record() {
     ledger.advance_epoch(&[]);
     let report = audit_ledger(&ledger);
     assert!(report.is_ok(), "{report:?}");
-    assert_eq!(report.recovery_records, records);
+    assert_eq!(list_records(report), records);
+}
+
+fn list_records(report: AuditReport) -> Vec<RecoveryRecord> {
+    let applied_records = report.recovery_records.into_iter();
+    applied_records.map(|applied| applied.record).collect()
 }
 
 /// Asserts that the only violation is on `chain` and cites `rule`.

@@ -109,7 +109,7 @@ impl AuditCommand {
             "chains": report.chains,
             "violations": list_messages(&report.violations),
             "stale_chains": list_messages(&report.stale_chains),
-            "recovery_records": Vec::from_iter(report.recovery_records.iter().map(convert_record)),
+            "recovery_records": Vec::from_iter(report.recovery_records.iter().map(|applied| convert_record(&applied.record, Some(applied.base_timestamp_ms)))),
         });
         Ok(Report::new(json, describe_report(&report)).with_success(is_ok))
     }
@@ -224,21 +224,14 @@ fn audit_through_gateways(
 ) -> Result<AuditReport> {
     let genesis = &network.genesis;
     let committees = CommitteeTracker::new(genesis.clone(), &network.key_changes);
-    let mut client_options = settings.connection.build_client_options()?;
-    if observer.is_some() && client_options.socks5_proxy.is_none() {
-        client_options.connect_timeout = FOLLOW_REQUEST_TIMEOUT;
-        client_options.request_timeout = FOLLOW_REQUEST_TIMEOUT;
-    }
-    let mut gateways = Vec::new();
-    for url in settings.connection.list_gateways(network) {
-        match GatewaySource::new(url, &committees, &client_options, runtime) {
-            Ok(gateway) => gateways.push(gateway),
-            Err(error) if !settings.connection.gateways.is_empty() => return Err(error.into()),
-            Err(error) => print_progress(&format!(
-                "warning: skipping a gateway of the network file: {error}"
-            )),
-        }
-    }
+    let connection = &settings.connection;
+    let client_options = match observer {
+        Some(_) => connection.build_options_with_timeout(FOLLOW_REQUEST_TIMEOUT)?,
+        None => connection.build_client_options()?,
+    };
+    let gateways = connection.connect_to_gateways(network, |url| {
+        GatewaySource::new(url, &committees, &client_options, runtime)
+    })?;
     let sources: Vec<_> = gateways
         .iter()
         .map(|gateway| gateway as &dyn BlockSource)
@@ -299,7 +292,12 @@ pub fn describe_report(report: &AuditReport) -> String {
             "{pruned_block_count} old blocks were pruned, and were checked against the chains that they cite."
         ));
     }
-    lines.extend(report.recovery_records.iter().map(describe_record));
+    lines.extend(
+        report
+            .recovery_records
+            .iter()
+            .map(|applied| describe_record(&applied.record, Some(applied.base_timestamp_ms))),
+    );
     lines.extend(list_messages(&report.violations));
     lines.extend(list_messages(&report.stale_chains));
     let verdict = match (report.is_ok(), report.covers_all_shards) {

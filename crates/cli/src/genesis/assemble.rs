@@ -25,18 +25,20 @@ use shardnote_protocol::{
     chain::{ChainId, ZoneId},
     genesis::{
         COMMITTEE_SIZE, Committee, Genesis, GenesisAccount, GenesisParameters, NetworkKind,
-        QUORUM_SIZE, ShardGenesis, Timing,
+        ShardGenesis, Timing,
     },
     network::{NETWORK_FILE_VERSION, Network},
     signature::PublicKey,
     transaction::Shape,
 };
 
-use super::{descriptor::Descriptor, operator};
+use super::{
+    descriptor::Descriptor,
+    independence::{check_independence, fold_name},
+    operator,
+};
 use crate::ceremony::CeremonyResult;
 
-/// One operator or host may fail or lie with this many seats of a committee.
-const MAX_SEAT_COUNT: usize = COMMITTEE_SIZE - QUORUM_SIZE;
 const TOPOLOGY_FORMAT_VERSION: u32 = 1;
 
 /// The arguments of `shardnote genesis assemble`.
@@ -55,7 +57,7 @@ pub struct Assemble {
         required_unless_present = "is_test_network"
     )]
     ceremony_directory: Option<PathBuf>,
-    /// Allow an operator or host more than 3 seats of a committee, and circuit keys without a ceremony
+    /// Allow an operator, host or site more than 3 seats of a committee, and circuit keys without a ceremony
     #[arg(long = "test-network")]
     is_test_network: bool,
     /// The new directory for network.toml and the proving keys
@@ -115,9 +117,7 @@ impl Assemble {
                 .push(descriptor);
         }
         if !self.is_test_network {
-            committees
-                .iter()
-                .try_for_each(|(chain, members)| check_independence(*chain, members))?;
+            check_independence(&descriptors)?;
         }
         let mut take_committee = |chain| {
             let members = committees.remove(&chain).unwrap_or_default();
@@ -285,28 +285,4 @@ fn read_descriptors(directory: &Path) -> Result<Vec<Descriptor>> {
         }
     }
     Ok(descriptors)
-}
-
-fn check_independence(chain: ChainId, members: &[&Descriptor]) -> Result<()> {
-    let mut seat_counts = BTreeMap::<_, usize>::new();
-    for member in members {
-        *seat_counts
-            .entry(("operator", fold_name(&member.operator)))
-            .or_default() += 1;
-        *seat_counts
-            .entry(("host", fold_name(&member.host)))
-            .or_default() += 1;
-    }
-    for ((kind, name), seat_count) in seat_counts {
-        ensure!(
-            seat_count <= MAX_SEAT_COUNT,
-            "{kind}={name:?} holds {seat_count} seats of chain={chain}, and more than {MAX_SEAT_COUNT} can stop or fork it; pass --test-network if it holds no real money"
-        );
-    }
-    Ok(())
-}
-
-/// Letter case, surrounding space and a final dot do not make another operator or host.
-fn fold_name(name: &str) -> String {
-    name.trim().trim_end_matches('.').to_lowercase()
 }

@@ -24,6 +24,9 @@ pub struct Descriptor {
     pub operator: String,
     pub chain: ChainId,
     pub host: String,
+    /// The machines that can lose their power or their network together, such as a data centre.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub site: Option<String>,
     pub peer_port: u16,
     pub api_port: u16,
     pub public_key: PublicKey,
@@ -37,6 +40,7 @@ impl Descriptor {
         operator: String,
         chain: ChainId,
         host: String,
+        site: Option<String>,
         [peer_port, api_port]: [u16; 2],
     ) -> Result<Self> {
         let public_key = key.public_key();
@@ -45,6 +49,7 @@ impl Descriptor {
             operator,
             chain,
             host,
+            site,
             peer_port,
             api_port,
             public_key,
@@ -80,13 +85,15 @@ impl Descriptor {
     }
 
     fn encode_message(&self) -> Vec<u8> {
-        encode(&(
+        let mut message = encode(&(
             &self.operator,
             self.chain,
             &self.host,
             self.peer_port,
             self.api_port,
-        ))
+        ));
+        message.extend(self.site.iter().flat_map(encode));
+        message
     }
 
     fn validate(&self) -> Result<()> {
@@ -102,10 +109,13 @@ impl Descriptor {
             *format_version == FORMAT_VERSION,
             "format_version={format_version} is not supported; expected {FORMAT_VERSION}"
         );
-        ensure!(
-            !operator.trim().is_empty() && !operator.contains(char::is_control),
-            "operator={operator:?} is not a name"
-        );
+        let site = self.site.as_ref().map(|site| ("site", site));
+        for (field, name) in [("operator", operator)].into_iter().chain(site) {
+            ensure!(
+                !name.trim().is_empty() && !name.contains(char::is_control),
+                "{field}={name:?} is not a name"
+            );
+        }
         host.parse::<Host>()?;
         ensure!(
             peer_port != api_port && *peer_port > 0 && *api_port > 0,

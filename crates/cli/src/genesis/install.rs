@@ -57,6 +57,9 @@ pub struct InitNode {
     /// The name or address under which nodes and gateways reach this machine
     #[arg(long)]
     host: String,
+    /// The data centre or other place that can fail as a whole. All operators there must use one name
+    #[arg(long)]
+    site: Option<String>,
     /// The port for other nodes
     #[arg(long, default_value_t = 7100)]
     peer_port: u16,
@@ -100,6 +103,7 @@ impl InitNode {
             self.operator,
             self.chain,
             self.host,
+            self.site,
             [self.peer_port, self.api_port],
         )?;
         let config = NodeConfig {

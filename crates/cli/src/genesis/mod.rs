@@ -2,6 +2,7 @@
 
 mod assemble;
 mod descriptor;
+pub(crate) mod independence;
 mod install;
 mod operator;
 

@@ -1,6 +1,7 @@
 //! `shardnote recovery`: restarts a chain that has lost the votes of 4 or more nodes (rule RESTART-1).
 
 mod endpoints;
+mod network;
 
 use std::path::{Path, PathBuf};
 
@@ -29,9 +30,18 @@ use shardnote_recovery::{Coordinator, RecoveryError};
 use crate::connection::Connection;
 use endpoints::NetworkEndpoints;
 
-/// The steps of a recovery, in order.
+/// The commands of a recovery.
 #[derive(Subcommand)]
 pub enum RecoveryCommand {
+    #[command(flatten)]
+    Step(Step),
+    /// Run all steps that your keys allow for a stopped root and every other stopped chain
+    Network(network::NetworkRecovery),
+}
+
+/// The steps of one chain's recovery, in order.
+#[derive(Subcommand)]
+pub enum Step {
     /// Read all nodes, gateways and backups of a stopped chain, and write a proposal
     Propose {
         #[command(flatten)]
@@ -105,25 +115,37 @@ fn read_proposal(path: &Path, network: &Network) -> Result<Proposal> {
 }
 
 /// Returns the fields by which commands and the audit show a record.
-pub(crate) fn convert_record(record: &RecoveryRecord) -> Value {
+pub(crate) fn convert_record(record: &RecoveryRecord, base_timestamp_ms: Option<u64>) -> Value {
     let sources = (record.unknown_sources.iter())
         .map(|(source, cause)| json!({ "source": source.to_string(), "cause": cause.name() }));
     json!({
         "chain": record.chain,
         "record_digest": record.compute_digest(),
         "base_height": record.base_height,
+        "base_timestamp_ms": base_timestamp_ms,
         "base_digest": record.base_digest,
         "first_view": record.first_view(),
         "unknown_sources": Vec::from_iter(sources),
     })
 }
 
-pub(crate) fn describe_record(record: &RecoveryRecord) -> String {
+/// Returns a Unix time in the form of RFC 3339.
+pub(crate) fn format_time(timestamp_ms: u64) -> String {
+    let time = jiff::Timestamp::from_millisecond(timestamp_ms.cast_signed());
+    time.map_or_else(
+        |_| format!("timestamp_ms={timestamp_ms}"),
+        |time| time.to_string(),
+    )
+}
+
+pub(crate) fn describe_record(record: &RecoveryRecord, base_timestamp_ms: Option<u64>) -> String {
+    let time = base_timestamp_ms.map(|timestamp_ms| format!(" of {}", format_time(timestamp_ms)));
     let mut lines = vec![format!(
-        "Recovery record {} continues {} after height {}.",
+        "Recovery record {} continues {} after height {}{}.",
         record.compute_digest(),
         record.chain,
-        record.base_height
+        record.base_height,
+        time.unwrap_or_default()
     )];
     for cause in UnknownCause::ALL {
         let sources = record
@@ -145,9 +167,14 @@ pub(crate) fn describe_record(record: &RecoveryRecord) -> String {
 impl RecoveryCommand {
     /// Runs the command.
     pub fn run(self) -> Result<Report> {
-        block_on(cancel_on_signal(self.run_step()))
+        match self {
+            Self::Step(step) => block_on(cancel_on_signal(step.run_step())),
+            Self::Network(command) => block_on(cancel_on_signal(command.run())),
+        }
     }
+}
 
+impl Step {
     async fn run_step(self) -> Result<Report> {
         let (Self::Propose { common, .. } | Self::Sign { common, .. } | Self::Apply { common, .. }) =
             &self;
@@ -176,7 +203,7 @@ impl RecoveryCommand {
                 .await;
             signed.with_context(|| format!("{path:?} is not signed"))
         };
-        let (record, outcome) = match &self {
+        let (proposal, outcome) = match &self {
             Self::Propose { root_file, .. } => {
                 ensure!(
                     !path.exists(),
@@ -189,7 +216,7 @@ impl RecoveryCommand {
                 let proposal = coordinator.propose_record(chain, root_record).await?;
                 create_file(path, &encode(&(network.genesis.id(), &proposal)))?;
                 let outcome = format!("Wrote {path:?}. Seven nodes must now sign it.");
-                (proposal.record, outcome)
+                (proposal, outcome)
             }
             Self::Sign {
                 key_file,
@@ -209,7 +236,7 @@ impl RecoveryCommand {
                 })?;
                 let outcome =
                     format!("{node} has signed it, and does not vote until a record is applied.");
-                (proposal.record, outcome)
+                (proposal, outcome)
             }
             Self::Apply { stopped_files, .. } => {
                 let proposal = read_proposal(path, &network)?;
@@ -217,12 +244,19 @@ impl RecoveryCommand {
                     futures::future::try_join_all(stopped_files.iter().map(collect_approvals));
                 let height = (coordinator.apply_record(&proposal, stopped_records.await?)).await?;
                 (
-                    proposal.record,
+                    proposal,
                     format!("{chain} is running again, at height {height}."),
                 )
             }
         };
-        let text = format!("{}\n{outcome}", describe_record(&record));
-        Ok(Report::new(convert_record(&record), text))
+        let base_timestamp_ms = coordinator.find_base_timestamp_ms(&proposal).await;
+        let text = format!(
+            "{}\n{outcome}",
+            describe_record(&proposal.record, base_timestamp_ms)
+        );
+        Ok(Report::new(
+            convert_record(&proposal.record, base_timestamp_ms),
+            text,
+        ))
     }
 }

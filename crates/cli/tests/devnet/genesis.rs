@@ -14,16 +14,17 @@ use crate::{
 
 const ASSEMBLE: &str = "genesis assemble --topology topology.toml --descriptors descriptors";
 
-/// Prepares 30 nodes. `get_seat` returns the operator and host of a committee's nth node.
-fn prepare_network(get_seat: impl Fn(usize) -> (usize, usize)) -> TempDir {
+/// Prepares 30 nodes. `get_seat` returns the operator, host and site of a committee's nth node.
+fn prepare_network(get_seat: impl Fn(usize) -> [usize; 3]) -> TempDir {
     let root = TempDir::with_prefix("shardnote genesis ").unwrap();
     let directory = root.path();
     fs::create_dir(directory.join("descriptors")).unwrap();
     for (chain_index, chain) in ["root", "zone-0", "shard-0"].into_iter().enumerate() {
         for index in 0..10 {
-            let ((operator, host), port) = (get_seat(index), 7000 + 2 * (10 * chain_index + index));
+            let ([operator, host, site], port) =
+                (get_seat(index), 7000 + 2 * (10 * chain_index + index));
             let arguments = format!(
-                "genesis init-node --dir {chain}-{index} --chain {chain} --operator operator-{operator} --host host-{host}.example --peer-port {port} --api-port {}",
+                "genesis init-node --dir {chain}-{index} --chain {chain} --operator operator-{operator} --host host-{host}.example --site site-{site} --peer-port {port} --api-port {}",
                 port + 1
             );
             let result = run_command(directory, &arguments, true);
@@ -55,7 +56,7 @@ fn edit_file(path: &Path, old_text: &str, new_text: &str) {
 
 #[test]
 fn assembles_a_network_in_which_a_node_initializes() {
-    let root = prepare_network(|_| (0, 0));
+    let root = prepare_network(|_| [0; 3]);
     let directory = root.path();
     fs::copy(
         get_fixture_path("v1", "node.descriptor.toml"),
@@ -135,8 +136,11 @@ fn assembles_a_network_in_which_a_node_initializes() {
 
     let assemble_again = format!("{ASSEMBLE} --test-network --output-dir again");
     let descriptor_path = directory.join("descriptors/root-0.descriptor.toml");
-    edit_file(&descriptor_path, "host-0", "host-1");
-    assert_error(directory, &assemble_again, "signature is invalid");
+    for [signed, edited] in [["host-0", "host-1"], ["site-0", "site-1"]] {
+        edit_file(&descriptor_path, signed, edited);
+        assert_error(directory, &assemble_again, "signature is invalid");
+        edit_file(&descriptor_path, edited, signed);
+    }
     fs::remove_file(descriptor_path).unwrap();
     assert_error(directory, &assemble_again, "chain=root has 9 descriptors");
     edit_file(&directory.join("topology.toml"), "fee =", "fees =");
@@ -210,18 +214,22 @@ fn check_operator_commands(directory: &Path) {
 }
 
 #[test]
-fn refuses_more_than_3_seats_for_one_operator_or_host() {
-    type GetSeat = fn(usize) -> (usize, usize);
-    let rows: [(GetSeat, &str); 3] = [
+fn refuses_more_than_3_seats_for_one_operator_host_or_site() {
+    type GetSeat = fn(usize) -> [usize; 3];
+    let rows: [(GetSeat, &str); 4] = [
         (
-            |index| (index / 4, index),
+            |index| [index / 4, index, index],
             "operator=\"operator-0\" holds 4 seats of chain=root",
         ),
         (
-            |index| (index, index / 4),
+            |index| [index, index / 4, index],
             "host=\"host-0.example\" holds 4 seats of chain=root",
         ),
-        (|index| (index / 3, index / 3), "missing/ceremony.toml"),
+        (
+            |index| [index, index, index / 4],
+            "site=\"site-0\" holds 4 seats of chain=root",
+        ),
+        (|index| [index / 3; 3], "missing/ceremony.toml"),
     ];
     for (get_seat, expected) in rows {
         let root = prepare_network(get_seat);

@@ -1,6 +1,7 @@
 //! End-to-end tests: real processes, sockets, disks and proofs.
 
 mod audit;
+mod backup;
 mod committee;
 mod control_total;
 mod demo;

@@ -84,6 +84,23 @@ struct Shared {
     failure: Arc<Failure>,
 }
 
+/// Makes `record` the head of a new `store`, whose state table must hold exactly its entries.
+pub(crate) fn write_restored_head(
+    genesis: &Genesis,
+    store: &dyn Store,
+    record: &HeadRecord,
+) -> Result<(), StoreError> {
+    let (header, mut batch) = (&record.state.header, WriteBatch::new());
+    batch.put(
+        Table::Metadata,
+        OWNER_KEY,
+        encode(&(*genesis.id(), header.chain)),
+    );
+    batch.put(Table::Metadata, HEAD_KEY, encode(record));
+    put_state_label(&mut batch, header);
+    store.write(batch, Durability::Synced)
+}
+
 impl FinalizedChain {
     pub(crate) fn lock_participation(&self) -> impl std::ops::DerefMut<Target = Participation> {
         self.0.participation.lock()

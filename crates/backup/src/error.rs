@@ -1,0 +1,70 @@
+//! The error type of the crate.
+
+use std::{
+    io,
+    path::{Path, PathBuf},
+};
+
+use shardnote_ledger::LedgerError;
+use shardnote_protocol::chain::{ChainId, NetworkId};
+use shardnote_store::StoreError;
+
+/// Why a backup cannot be written or read.
+#[derive(Debug, thiserror::Error)]
+pub enum BackupError {
+    #[error("cannot access path={path:?}: {cause}")]
+    File { path: PathBuf, cause: io::Error },
+    #[error("the backup's file={path:?} is damaged: {cause}")]
+    Damaged { path: PathBuf, cause: String },
+    #[error("directory={directory:?} holds no backup")]
+    NoIncrement { directory: PathBuf },
+    #[error("another process writes the backup in directory={directory:?}")]
+    InUse { directory: PathBuf },
+    #[error("the backup belongs to another network, with network_id={network_id}")]
+    OtherNetwork { network_id: NetworkId },
+    #[error("the backup has no restorable block of chain={chain}")]
+    NoBlock { chain: ChainId },
+    #[error(
+        "the backup lacks the block at height={height} of chain={chain}, and has no later snapshot"
+    )]
+    MissingBlock { chain: ChainId, height: u64 },
+    #[error(
+        "the block at height={height} of chain={chain} does not execute: {cause}; run the audit"
+    )]
+    InvalidBlock {
+        chain: ChainId,
+        height: u64,
+        cause: LedgerError,
+    },
+    #[error(
+        "the block at height={height} of chain={chain} cites a block of chain={cited_chain} after its restore point"
+    )]
+    InconsistentCut {
+        chain: ChainId,
+        height: u64,
+        cited_chain: ChainId,
+    },
+    #[error(transparent)]
+    Store(#[from] StoreError),
+}
+
+impl BackupError {
+    pub(crate) fn from_io(path: &Path) -> impl Fn(io::Error) -> Self {
+        move |cause| match cause.kind() {
+            io::ErrorKind::InvalidData | io::ErrorKind::UnexpectedEof => {
+                Self::from_damage(path, cause)
+            }
+            _ => Self::File {
+                path: path.to_owned(),
+                cause,
+            },
+        }
+    }
+
+    pub(crate) fn from_damage(path: &Path, cause: impl ToString) -> Self {
+        Self::Damaged {
+            path: path.to_owned(),
+            cause: cause.to_string(),
+        }
+    }
+}

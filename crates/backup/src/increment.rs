@@ -1,0 +1,151 @@
+//! The file of one increment: a record with the [`Manifest`], and a record with the frames of each chain.
+
+use std::{
+    collections::BTreeMap,
+    fs::File,
+    io::{self, Seek, SeekFrom},
+};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use shardnote_history::decode_frame;
+use shardnote_protocol::{
+    block::Block,
+    certificate::Segment,
+    chain::{ChainId, NetworkId},
+    digest::Digest,
+    header::Header,
+    key_change::KeyChange,
+};
+
+use crate::{
+    BackupDirectory, BackupError,
+    files::{encode_record, read_record},
+};
+
+/// What a backup holds up to one increment.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Manifest {
+    pub network_id: NetworkId,
+    pub sequence: u64,
+    /// The increment whose blocks this one continues. After a recovery record, it can be an earlier one
+    /// than `sequence - 1`.
+    pub previous_sequence: Option<u64>,
+    pub chains: BTreeMap<ChainId, ChainEntry>,
+    /// Those that the certificates need, by chain and oldest first.
+    pub key_changes: Vec<KeyChange>,
+}
+
+/// One chain in a [`Manifest`].
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ChainEntry {
+    /// The newest stored block.
+    pub tip: Point,
+    /// It has a certificate of its own, and cites no block after the restore point of another chain.
+    pub restore_point: Point,
+    /// `None` if the increment has no block of the chain.
+    pub(crate) frames: Option<FramesLocation>,
+}
+
+/// Where an increment has the blocks of one chain, which end with its tip.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct FramesLocation {
+    pub first_height: u64,
+    /// From the end of the manifest.
+    offset: u64,
+}
+
+/// The compressed new blocks of one chain.
+pub(crate) struct NewFrames {
+    pub first_height: u64,
+    pub payloads: Vec<Vec<u8>>,
+}
+
+/// A block, with what it and its ancestors cite.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Point {
+    pub height: u64,
+    pub digest: Digest,
+    pub view: u64,
+    pub timestamp_ms: u64,
+    /// The greatest cited height of each other chain.
+    pub(crate) cited_heights: BTreeMap<ChainId, u64>,
+}
+
+impl Point {
+    pub(crate) fn new(header: &Header, cited_heights: BTreeMap<ChainId, u64>) -> Self {
+        Self {
+            height: header.height,
+            digest: header.compute_digest(),
+            view: header.context.view,
+            timestamp_ms: header.context.timestamp_ms,
+            cited_heights,
+        }
+    }
+}
+
+impl Manifest {
+    /// Returns the Unix time up to which a restore keeps the blocks of every chain.
+    pub fn get_restore_time_ms(&self) -> u64 {
+        let entries = self.chains.values();
+        (entries.map(|entry| entry.restore_point.timestamp_ms).min()).unwrap_or(0)
+    }
+}
+
+impl BackupDirectory {
+    /// Writes the increment of `manifest`, with the `frames` of each chain.
+    pub(crate) fn write_increment(
+        &self,
+        manifest: &mut Manifest,
+        frames: &BTreeMap<ChainId, NewFrames>,
+    ) -> Result<(), BackupError> {
+        let mut records = Vec::new();
+        for (chain, entry) in &mut manifest.chains {
+            entry.frames = (frames
+                .get(chain)
+                .filter(|frames| !frames.payloads.is_empty()))
+            .map(|frames| {
+                let (first_height, offset) = (frames.first_height, records.len() as u64);
+                records.extend(encode_record(&frames.payloads));
+                FramesLocation {
+                    first_height,
+                    offset,
+                }
+            });
+        }
+        self.publish_file(&self.get_increment_path(manifest.sequence), |file| {
+            file.write_all(&encode_record(manifest))?;
+            file.write_all(&records)
+        })
+    }
+
+    pub(crate) fn read_manifest(&self, sequence: u64) -> Result<Manifest, BackupError> {
+        let path = self.get_increment_path(sequence);
+        let result = File::open(&path).and_then(|mut file| read_record::<Manifest>(&mut file));
+        let manifest = result.map_err(BackupError::from_io(&path))?;
+        if manifest.sequence != sequence || manifest.previous_sequence >= Some(sequence) {
+            return Err(BackupError::from_damage(&path, "it is another increment"));
+        }
+        Ok(manifest)
+    }
+
+    /// Returns the unverified segments of `chain` in one increment.
+    pub(crate) fn read_segments(
+        &self,
+        sequence: u64,
+        chain: ChainId,
+    ) -> Result<Vec<Segment<Block>>, BackupError> {
+        let path = self.get_increment_path(sequence);
+        let read_frames = || -> io::Result<_> {
+            let (mut file, mut segments) = (File::open(&path)?, Vec::new());
+            let manifest: Manifest = read_record(&mut file)?;
+            if let Some(frames) = (manifest.chains.get(&chain)).and_then(|entry| entry.frames) {
+                file.seek(SeekFrom::Current(frames.offset.cast_signed()))?;
+                for frame in read_record::<Vec<Vec<u8>>>(&mut file)? {
+                    segments.extend(decode_frame(&frame)?);
+                }
+            }
+            Ok(segments)
+        };
+        read_frames().map_err(BackupError::from_io(&path))
+    }
+}

@@ -1,0 +1,351 @@
+//! Reads a backup, and executes one chain up to its restore point.
+//!
+//! The files are not trusted. A snapshot must have the header of a certified block in the increments.
+
+use std::fs;
+
+use shardnote_history::verify_segments;
+use shardnote_ledger::{
+    ChainState, LedgerError, ReadError, StateReader, StateWrites, create_genesis_block,
+    execute_block, execute_pruned_block, list_checkpoint_entries,
+};
+use shardnote_protocol::{
+    block::{Block, Body},
+    certificate::{Certificate, Segment},
+    chain::ChainId,
+    committee_tracker::CommitteeTracker,
+    key_change::MAX_KEY_CHANGE_PAGE_SIZE,
+};
+use shardnote_store::{Durability, FjallStore, Store, StoreError, Table, WriteBatch};
+
+use crate::{
+    BackupDirectory, BackupError, Manifest,
+    cut::list_cited_heights,
+    snapshot::{Snapshot, write_snapshot},
+};
+
+/// Receives consecutive verified segments.
+pub type SegmentSink<'a> = &'a mut dyn FnMut(&[Segment<Block>]) -> Result<(), StoreError>;
+
+/// A backup as of one increment.
+pub struct Backup<'a> {
+    directory: BackupDirectory,
+    committees: &'a CommitteeTracker,
+    manifest: Manifest,
+    /// The Unix time, which decides how young a pruned block may be.
+    now_ms: u64,
+}
+
+/// A chain at its restore point.
+pub struct RestoredChain {
+    pub state: ChainState,
+    pub certificate: Certificate,
+    /// The height of the snapshot from which the execution started, or 0.
+    pub start_height: u64,
+    /// The files that the execution did without. The history lacks the blocks of such an increment.
+    pub damage: Vec<BackupError>,
+}
+
+/// The heights of one chain in one increment.
+struct Span {
+    sequence: u64,
+    first_height: u64,
+    last_height: u64,
+}
+
+struct StoreEntries<'a>(&'a dyn Store);
+
+impl StateReader for StoreEntries<'_> {
+    fn read_entry(&self, key: &[u8]) -> Result<Option<Vec<u8>>, ReadError> {
+        (self.0.get(Table::State, key)).map_err(|error| ReadError(error.to_string()))
+    }
+}
+
+impl Manifest {
+    /// Checks the network, and gives `committees` the key changes, whose approvals it verifies.
+    pub(crate) fn load_key_changes(
+        &self,
+        directory: &BackupDirectory,
+        committees: &CommitteeTracker,
+    ) -> Result<(), BackupError> {
+        if self.network_id != *committees.genesis().id() {
+            let network_id = self.network_id;
+            return Err(BackupError::OtherNetwork { network_id });
+        }
+        let path = directory.get_increment_path(self.sequence);
+        for changes in self.key_changes.chunk_by(|a, b| a.chain == b.chain) {
+            (changes.chunks(MAX_KEY_CHANGE_PAGE_SIZE))
+                .try_fold(None, |previous, page| {
+                    committees.add_candidates(page[0].chain, previous, page)
+                })
+                .map_err(|error| BackupError::from_damage(&path, error))?;
+        }
+        Ok(())
+    }
+}
+
+impl<'a> Backup<'a> {
+    /// Opens the increment with `sequence`, or else the newest one.
+    pub fn open(
+        directory: BackupDirectory,
+        committees: &'a CommitteeTracker,
+        sequence: Option<u64>,
+        now_ms: u64,
+    ) -> Result<Self, BackupError> {
+        let Some(sequence) = sequence.or(directory.find_last_sequence()?) else {
+            let directory = directory.0;
+            return Err(BackupError::NoIncrement { directory });
+        };
+        let manifest = directory.read_manifest(sequence)?;
+        manifest.load_key_changes(&directory, committees)?;
+        Ok(Self {
+            directory,
+            committees,
+            manifest,
+            now_ms,
+        })
+    }
+
+    pub fn manifest(&self) -> &Manifest {
+        &self.manifest
+    }
+
+    /// Fills the empty `store` with the entries of `chain` at its restore point. A `history` receives all
+    /// blocks up to it; without one, the blocks before the snapshot are not read.
+    pub fn restore_chain(
+        &self,
+        chain: ChainId,
+        store: &dyn Store,
+        mut history: Option<SegmentSink<'_>>,
+    ) -> Result<RestoredChain, BackupError> {
+        let point = (self
+            .manifest
+            .chains
+            .get(&chain)
+            .map(|entry| &entry.restore_point))
+        .filter(|point| point.height > 0)
+        .ok_or(BackupError::NoBlock { chain })?;
+        let mut damage = Vec::new();
+        let spans = self.list_spans(chain, &mut damage);
+        let mut state = self.load_start_state(chain, &spans, store, &mut damage)?;
+        let (start_height, mut certificate) = (state.header.height, None);
+        for span in spans
+            .iter()
+            .filter(|span| span.first_height <= point.height)
+        {
+            let is_needed = span.last_height >= start_height;
+            if !is_needed && history.is_none() {
+                continue;
+            }
+            let mut segments = match self.read_span(chain, span) {
+                Err(error) if !is_needed => {
+                    damage.push(error);
+                    continue;
+                }
+                result => result?,
+            };
+            segments.retain(|segment| segment.blocks[0].header.height <= point.height);
+            for block in segments.iter().flat_map(|segment| &segment.blocks) {
+                if block.header.height > state.header.height + 1 {
+                    let height = state.header.height + 1;
+                    return Err(
+                        (damage.pop()).unwrap_or(BackupError::MissingBlock { chain, height })
+                    );
+                }
+                if block.header.height > state.header.height {
+                    state = self.apply_block(store, &state, block)?;
+                }
+            }
+            if let Some(write_segments) = &mut history {
+                write_segments(&segments)?;
+            }
+            certificate = (segments.pop())
+                .filter(|segment| segment.descendants.is_empty())
+                .map(|segment| segment.certificate);
+        }
+        let height = point.height;
+        let certificate = (certificate.filter(|_| state.header.compute_digest() == point.digest))
+            .ok_or(BackupError::MissingBlock { chain, height })?;
+        Ok(RestoredChain {
+            state,
+            certificate,
+            start_height,
+            damage,
+        })
+    }
+
+    /// Writes a snapshot of `chain` at its restore point, unless the newest one or the genesis is less
+    /// than `interval_ms` older. Deletes the snapshots that this replaces. A [`crate::Recorder`] must be open.
+    pub fn update_snapshot(&self, chain: ChainId, interval_ms: u64) -> Result<(), BackupError> {
+        let point = &self.manifest.chains[&chain].restore_point;
+        let mut heights = self.directory.list_snapshot_heights(chain)?;
+        heights.retain(|&height| height <= point.height);
+        let newest = (heights.last())
+            .and_then(|&height| Snapshot::open(&self.directory, chain, height).ok());
+        let newest_ms = (newest.map(|snapshot| snapshot.state.header.context.timestamp_ms))
+            .unwrap_or(self.committees.genesis().timestamp_ms);
+        if point.timestamp_ms.abs_diff(newest_ms) < interval_ms.max(1) {
+            return Ok(());
+        }
+        let work_directory = self.directory.create_temporary_directory()?;
+        let store = FjallStore::open(work_directory.path())?;
+        let restored = self.restore_chain(chain, &store, None)?;
+        write_snapshot(&self.directory, &restored.state, &store)?;
+        // The older one stands in for the new one if that is damaged.
+        let kept_heights = [restored.start_height, point.height];
+        for height in self.directory.list_snapshot_heights(chain)? {
+            let path = self.directory.get_snapshot_path(chain, height);
+            if !kept_heights.contains(&height) {
+                fs::remove_file(&path).map_err(BackupError::from_io(&path))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the spans of `chain` in ascending order. An unreadable manifest leaves a gap.
+    fn list_spans(&self, chain: ChainId, damage: &mut Vec<BackupError>) -> Vec<Span> {
+        let (mut spans, mut next_sequence) = (Vec::new(), Some(self.manifest.sequence));
+        while let Some(sequence) = next_sequence {
+            match self.directory.read_manifest(sequence) {
+                Ok(manifest) => {
+                    next_sequence = manifest.previous_sequence;
+                    let entry = manifest.chains.get(&chain);
+                    spans.extend(entry.and_then(|entry| entry.frames).map(|frames| Span {
+                        sequence,
+                        first_height: frames.first_height,
+                        last_height: manifest.chains[&chain].tip.height,
+                    }));
+                }
+                Err(error) => {
+                    damage.push(error);
+                    next_sequence = sequence.checked_sub(1);
+                }
+            }
+        }
+        // Only the guess after an unreadable manifest can reach abandoned blocks, which overlap later ones.
+        let mut end = u64::MAX;
+        spans.retain(|span| {
+            let is_below = span.last_height < end;
+            end = end.min(span.first_height);
+            is_below
+        });
+        spans.reverse();
+        spans
+    }
+
+    fn read_span(&self, chain: ChainId, span: &Span) -> Result<Vec<Segment<Block>>, BackupError> {
+        let segments = self.directory.read_segments(span.sequence, chain)?;
+        let path = self.directory.get_increment_path(span.sequence);
+        let verified = verify_segments(
+            segments,
+            self.committees,
+            chain,
+            span.first_height,
+            self.now_ms,
+        )
+        .map_err(|error| BackupError::from_damage(&path, error))?;
+        Ok(verified
+            .into_iter()
+            .map(|segment| segment.into_inner())
+            .collect())
+    }
+
+    /// Loads the newest usable snapshot into `store`, or else the opening entries.
+    fn load_start_state(
+        &self,
+        chain: ChainId,
+        spans: &[Span],
+        store: &dyn Store,
+        damage: &mut Vec<BackupError>,
+    ) -> Result<ChainState, BackupError> {
+        let max_height = self.manifest.chains[&chain].restore_point.height;
+        let heights = self.directory.list_snapshot_heights(chain)?.into_iter();
+        for height in heights.rev().filter(|&height| height <= max_height) {
+            match self.load_snapshot(chain, height, spans, store) {
+                Ok(Some(state)) => return Ok(state),
+                Ok(None) => {}
+                Err(error @ BackupError::Store(_)) => return Err(error),
+                Err(error) => {
+                    damage.push(error);
+                    store.clear_table(Table::State)?;
+                }
+            }
+        }
+        let genesis = self.committees.genesis();
+        store.ingest(Table::State, &mut list_checkpoint_entries(genesis, chain))?;
+        let executed = create_genesis_block(genesis, chain);
+        write_entries(store, executed.writes)?;
+        Ok(executed.state)
+    }
+
+    /// Returns `None` for the snapshot of an abandoned block.
+    fn load_snapshot(
+        &self,
+        chain: ChainId,
+        height: u64,
+        spans: &[Span],
+        store: &dyn Store,
+    ) -> Result<Option<ChainState>, BackupError> {
+        let snapshot = Snapshot::open(&self.directory, chain, height)?;
+        let span = (spans
+            .iter()
+            .find(|span| (span.first_height..=span.last_height).contains(&height)))
+        .ok_or(BackupError::MissingBlock { chain, height })?;
+        let segments = self.read_span(chain, span)?;
+        let mut blocks = segments.iter().flat_map(|segment| &segment.blocks);
+        let is_certified = blocks.any(|block| block.header == snapshot.state.header);
+        is_certified
+            .then(|| snapshot.load_entries(store))
+            .transpose()
+    }
+
+    /// Executes `block` like a node that catches up: its certificate stands for its proofs.
+    fn apply_block(
+        &self,
+        store: &dyn Store,
+        parent: &ChainState,
+        block: &Block,
+    ) -> Result<ChainState, BackupError> {
+        let (genesis, entries) = (self.committees.genesis(), StoreEntries(store));
+        let (chain, height) = (block.header.chain, block.header.height);
+        let is_after_cut = |(cited_chain, cited_height): &(ChainId, u64)| {
+            let entry = self.manifest.chains.get(cited_chain);
+            *cited_height > entry.map_or(0, |entry| entry.restore_point.height)
+        };
+        if let Some((cited_chain, _)) = list_cited_heights(block).find(is_after_cut) {
+            return Err(BackupError::InconsistentCut {
+                chain,
+                height,
+                cited_chain,
+            });
+        }
+        let result = match &block.body {
+            Body::Pruned(body) => {
+                execute_pruned_block(genesis, parent, &entries, &block.header, body)
+                    .map(|(executed, _)| executed)
+            }
+            _ => execute_block(genesis, parent, &entries, block),
+        };
+        let executed = result.map_err(|cause| match cause {
+            LedgerError::Read(ReadError(detail)) => StoreError::Io { detail }.into(),
+            cause => BackupError::InvalidBlock {
+                chain,
+                height,
+                cause,
+            },
+        })?;
+        write_entries(store, executed.writes)?;
+        Ok(executed.state)
+    }
+}
+
+fn write_entries(store: &dyn Store, writes: StateWrites) -> Result<(), StoreError> {
+    let mut batch = WriteBatch::new();
+    for (key, value) in writes {
+        match value {
+            Some(value) => batch.put(Table::State, key, value),
+            None => batch.delete(Table::State, key),
+        }
+    }
+    store.write(batch, Durability::Buffered)
+}

@@ -1,0 +1,83 @@
+//! `shardnote restore`.
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+use clap::Args;
+use serde_json::json;
+use shardnote_backup::{Backup, BackupDirectory};
+use shardnote_command::{
+    get_unix_time_ms,
+    output::{Report, print_progress},
+};
+use shardnote_node::{NodeConfig, restore_data_directory};
+use shardnote_protocol::committee_tracker::CommitteeTracker;
+
+use crate::recovery::format_time;
+
+/// The arguments of `shardnote restore`.
+#[derive(Args)]
+pub struct RestoreCommand {
+    /// The backup's directory, which is only read
+    #[arg(long = "from", value_name = "DIRECTORY")]
+    directory: PathBuf,
+    /// The configuration file of the node, which must be stopped and have no data
+    #[arg(long = "config", value_name = "FILE")]
+    config_file: PathBuf,
+    /// Restore the backup as of this increment [default: the newest]
+    #[arg(long = "increment", value_name = "NUMBER")]
+    sequence: Option<u64>,
+}
+
+impl RestoreCommand {
+    /// Runs the command.
+    pub fn run(self) -> Result<Report> {
+        let mut report = None;
+        restore_data_directory(
+            &NodeConfig::load(&self.config_file)?,
+            |network, store, history| {
+                let committees =
+                    CommitteeTracker::new(network.genesis.clone(), &network.key_changes);
+                let backup = Backup::open(
+                    BackupDirectory(self.directory),
+                    &committees,
+                    self.sequence,
+                    get_unix_time_ms(),
+                )?;
+                let (chain, sequence) = (history.chain(), backup.manifest().sequence);
+                let restored = backup.restore_chain(
+                    chain,
+                    store,
+                    Some(&mut |segments| history.append_segments(segments)),
+                )?;
+                for error in &restored.damage {
+                    print_progress(&format!("warning: {error}"));
+                }
+                let header = &restored.state.header;
+                let (height, timestamp_ms) = (header.height, header.context.timestamp_ms);
+                let has_full_history = history.coverage().is_complete();
+                let json = json!({
+                    "chain": chain,
+                    "increment": sequence,
+                    "height": height,
+                    "timestamp_ms": timestamp_ms,
+                    "snapshot_height": restored.start_height,
+                    "has_full_history": has_full_history,
+                });
+                let mut text = format!(
+                    "Restored {chain} from increment {sequence}, up to height {height} of {}.",
+                    format_time(timestamp_ms)
+                );
+                if !has_full_history {
+                    text += "\nSome old blocks are missing. The node fetches them if another node or a gateway has them.";
+                }
+                report = Some(Report::new(
+                    json,
+                    text + "\nStart the node without --initialize.",
+                ));
+                anyhow::Ok((restored.state, restored.certificate))
+            },
+        )?;
+        Ok(report.expect("the restore has succeeded"))
+    }
+}
