@@ -1,4 +1,4 @@
-# A Prometheus configuration for one operator. Replace the targets with your own.
+# A Prometheus configuration for one operator. `shardnote fleet` writes it with the files in targets/.
 global:
   scrape_interval: 5s
   evaluation_interval: 5s
@@ -10,21 +10,12 @@ alerting:
         - targets: ["alertmanager.example:9093"]
 scrape_configs:
   - job_name: shardnote-node
-    static_configs:
-      - targets: ["east-1.example:7101"]
-  - job_name: shardnote-audit
-    static_configs:
-      - targets: ["audit-1.example:7190"]
-  - job_name: shardnote-backup
-    static_configs:
-      - targets: ["backup-1.example:7191"]
+    file_sd_configs: [{ files: [targets/node.json] }]
+  # The gateways of all operators, because the alerts count distinct `operator` labels.
   - job_name: shardnote-gateway
-    scheme: https
     # tls_config: { ca_file: ca.pem }  # for a private certificate authority
-    static_configs:
-      # List the gateways of all operators: the alerts count distinct `operator` labels.
-      - { targets: ["gateway-1.example:7443"], labels: { operator: east } }
-      - { targets: ["gateway-2.example:7443"], labels: { operator: west } }
-      - { targets: ["gateway-3.example:7443"], labels: { operator: north } }
-      - { targets: ["gateway-4.example:7443"], labels: { operator: south } }
-      - { targets: ["gateway-5.example:7443"], labels: { operator: central } }
+    file_sd_configs: [{ files: [targets/gateway.json] }]
+  - job_name: shardnote-audit
+    file_sd_configs: [{ files: [targets/audit.json] }]
+  - job_name: shardnote-backup
+    file_sd_configs: [{ files: [targets/backup.json] }]

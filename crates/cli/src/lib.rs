@@ -7,10 +7,12 @@ mod committee;
 mod connection;
 mod demo;
 mod devnet;
+mod fleet;
 mod genesis;
 mod recovery;
 mod servers;
 mod status;
+mod systemd;
 mod wallet;
 
 use anyhow::Result;
@@ -53,6 +55,8 @@ pub enum Command {
     /// Create a network of independent operators
     #[command(subcommand)]
     Genesis(genesis::GenesisCommand),
+    /// Generate systemd units, Prometheus targets, a dashboard and Kubernetes manifests from a network file
+    Fleet(fleet::FleetCommand),
     /// Replace the key of a node
     #[command(subcommand)]
     Committee(committee::CommitteeCommand),
@@ -81,6 +85,7 @@ impl Command {
             Self::Gateway(command) => command.run(),
             Self::Ceremony(command) => command.run(),
             Self::Genesis(command) => command.run(),
+            Self::Fleet(command) => command.run(),
             Self::Committee(command) => command.run(),
             Self::Recovery(command) => command.run(),
             Self::Completions { shell } => generate_completions(shell),

@@ -1,12 +1,11 @@
 //! Writes the directory of one node or gateway on its operator's machine.
 
 use std::{
-    ffi::OsStr,
     net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr},
-    path::{self, Component, Path, PathBuf},
+    path::{self, PathBuf},
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::Result;
 use clap::Args;
 use serde_json::json;
 use shardnote_api::{ClientOptions, TlsFiles, key_file::read_key_file};
@@ -22,12 +21,10 @@ use shardnote_protocol::{chain::ChainId, signature::SigningKey};
 use zeroize::Zeroizing;
 
 use super::descriptor::Descriptor;
+use crate::systemd::{Argument, Unit};
 
-const KEY_FILE_NAME: &str = "node.key";
-const DATA_DIRECTORY_NAME: &str = "data";
-const MAX_ACCOUNT_NAME_SIZE: usize = 31;
-/// Binding a lower port needs a capability.
-const MIN_UNPRIVILEGED_PORT: u16 = 1024;
+pub(crate) const KEY_FILE_NAME: &str = "node.key";
+pub(crate) const DATA_DIRECTORY_NAME: &str = "data";
 
 /// Where a process lives and who runs it.
 #[derive(Args)]
@@ -93,11 +90,7 @@ pub struct InitGateway {
 impl InitNode {
     pub(super) fn run(self) -> Result<Report> {
         let seed = Zeroizing::new(rand::random::<[u8; 32]>());
-        let listen_ip = self.listen_ip.unwrap_or(match self.host.parse::<IpAddr>() {
-            Ok(ip) if ip.is_loopback() => ip,
-            Ok(IpAddr::V6(_)) => Ipv6Addr::UNSPECIFIED.into(),
-            _ => Ipv4Addr::UNSPECIFIED.into(),
-        });
+        let listen_ip = self.listen_ip.unwrap_or(select_listen_ip(&self.host));
         let descriptor = Descriptor::new(
             &SigningKey::from_seed(&seed),
             self.operator,
@@ -183,66 +176,32 @@ impl Installation {
         config: &impl serde::Serialize,
         lowest_port: u16,
     ) -> Result<PathBuf> {
-        let user = &self.user;
-        ensure!(
-            is_account_name(user),
-            "user={user:?} is not a system account name"
-        );
         let directory = path::absolute(&self.directory)?;
-        // systemd would ignore it in `ReadWritePaths`, and the process could then write nothing.
-        ensure!(
-            !(directory.components()).any(|component| component == Component::ParentDir),
-            "directory={directory:?} has a \"..\" component, which a systemd unit cannot hold"
-        );
-        // One machine can hold several seats of a chain, so the chain does not identify a unit.
-        let name = directory.file_name().and_then(OsStr::to_str);
-        let name = name.filter(|name| is_systemd_name(name)).with_context(|| {
-            format!("directory={directory:?} names the systemd unit, so its last component may hold only ASCII letters, digits, '_', '-' and '.'")
-        })?;
         let config_path = directory.join(format!("{subcommand}.toml"));
-        let unit = format!(
-            include_str!("unit.service.template"),
-            name = name,
-            user = user,
-            executable = quote_path(&std::env::current_exe()?)?,
-            subcommand = subcommand,
-            capabilities = match lowest_port < MIN_UNPRIVILEGED_PORT {
-                true => "CAP_NET_BIND_SERVICE",
-                false => "",
-            },
-            config_path = quote_path(&config_path)?,
-            directory = quote_path(&directory)?,
+        let [subcommand, option] = [subcommand, "--config"].map(|word| Argument::Word(word.into()));
+        let unit = Unit {
+            user: &self.user,
+            executable: &std::env::current_exe()?,
+            arguments: &[subcommand, option, Argument::Path(config_path.clone())],
+            directory: &directory,
+            lowest_port,
+        };
+        let (text, unit_path) = (
+            unit.format_text()?,
+            self.directory.join(unit.get_file_name()?),
         );
         create_empty_directory(&directory, &[])?;
         write_toml(&config_path, config)?;
-        let unit_path = self.directory.join(format!("shardnote-{name}.service"));
-        write_bytes(&unit_path, unit.as_bytes())?;
+        write_bytes(&unit_path, text.as_bytes())?;
         Ok(unit_path)
     }
 }
 
-fn is_systemd_name(name: &str) -> bool {
-    let is_allowed = |byte: u8| byte.is_ascii_alphanumeric() || b"_-.".contains(&byte);
-    !name.is_empty() && name.bytes().all(is_allowed)
-}
-
-/// Tells whether systemd accepts `name` for `User` without a warning.
-fn is_account_name(name: &str) -> bool {
-    is_systemd_name(name)
-        && name.len() <= MAX_ACCOUNT_NAME_SIZE
-        && name.starts_with(|first: char| first.is_ascii_alphabetic() || first == '_')
-        && !name.contains('.')
-        && name != "nobody"
-}
-
-/// Quotes a path for a unit file. Characters that systemd would expand or refuse are refused.
-fn quote_path(path: &Path) -> Result<String> {
-    let is_special = |character: char| character.is_control() || "\"'\\%$".contains(character);
-    let text = path.to_str().filter(|text| !text.contains(is_special));
-    Ok(format!(
-        "\"{}\"",
-        text.with_context(|| format!(
-            "path={path:?} has a character that a systemd unit cannot hold"
-        ))?
-    ))
+/// Returns the local address for a process on `host`: all interfaces, or the host if it is loopback.
+pub(crate) fn select_listen_ip(host: &str) -> IpAddr {
+    match host.parse::<IpAddr>() {
+        Ok(ip) if ip.is_loopback() => ip,
+        Ok(IpAddr::V6(_)) => Ipv6Addr::UNSPECIFIED.into(),
+        _ => Ipv4Addr::UNSPECIFIED.into(),
+    }
 }

@@ -3,7 +3,7 @@
 mod assemble;
 mod descriptor;
 pub(crate) mod independence;
-mod install;
+pub(crate) mod install;
 mod operator;
 
 use anyhow::Result;

@@ -30,7 +30,7 @@ fn delete_disks(network_directory: &Path) {
     fs::remove_dir_all(network_directory.join("parameters")).unwrap();
     fs::remove_file(network_directory.join("network.toml")).unwrap();
     for process in fs::read_dir(network_directory.join("processes")).unwrap() {
-        for file in fs::read_dir(process.unwrap().path()).unwrap() {
+        for file in fs::read_dir(process.unwrap().path()).into_iter().flatten() {
             let path = file.unwrap().path();
             match path.extension().and_then(|extension| extension.to_str()) {
                 Some("key" | "toml") => {}

@@ -1,5 +1,6 @@
 //! The commands with which independent operators create a network.
 
+mod fleet;
 mod production;
 
 use std::{fs, os::unix::fs::PermissionsExt, path::Path};
@@ -98,6 +99,7 @@ fn assembles_a_network_in_which_a_node_initializes() {
         true,
     );
 
+    fleet::check_generated_files(directory);
     check_operator_commands(directory);
 
     let key_path = directory.join("shard-0-3/node.key");
