@@ -85,8 +85,22 @@ impl Context {
         self.run_transaction(Access::Read, read).await
     }
 
-    /// Runs `write` in one transaction, which is durable when this returns.
+    /// Runs `write` in one transaction, which is durable when this returns. The cursor first moves to
+    /// the newest valid deferred checkpoint.
     pub async fn write_store<T: MaybeSend + 'static>(
+        &self,
+        write: impl FnOnce(&Store) -> Result<T> + MaybeSend + 'static,
+    ) -> Result<T> {
+        self.write_store_deferred(|store| {
+            store.accept_deferred_checkpoints()?;
+            write(store)
+        })
+        .await
+    }
+
+    /// Like [`Self::write_store`], but the checkpoints stay deferred. Rule RECORD-6: no request may
+    /// depend on the cursor that `write` reads, as with [`Self::read_store`].
+    pub async fn write_store_deferred<T: MaybeSend + 'static>(
         &self,
         write: impl FnOnce(&Store) -> Result<T> + MaybeSend + 'static,
     ) -> Result<T> {
@@ -97,8 +111,16 @@ impl Context {
         .await
     }
 
+    /// Returns the cursor after the deferred checkpoints, so a request may depend on it.
     pub async fn read_cursor(&self) -> Result<Cursor> {
-        self.read_store(|store| store.read_cursor()).await
+        let read = |store: &Store| match store.has_deferred_checkpoint()? {
+            true => Ok(None),
+            false => store.read_cursor().map(Some),
+        };
+        match self.read_store(read).await? {
+            Some(cursor) => Ok(cursor),
+            None => self.write_store(|store| store.read_cursor()).await,
+        }
     }
 
     pub async fn read_sync_state(&self) -> Result<SyncState> {

@@ -25,6 +25,8 @@ pub(crate) struct FenceState {
     /// Whether the last fence has failed.
     pub has_failed: bool,
     pub poller_count: usize,
+    /// Whether the schedule fetches no fence.
+    pub is_suspended: bool,
     /// The height up to which the process has seen that the store has everything.
     read_height: u64,
     /// When the last fence passed or a check reached one, unless a later one has failed.
@@ -111,6 +113,13 @@ impl FenceTracker {
     /// Tells whether a [`crate::fence::PollingGuard`] exists.
     pub fn is_polled(&self) -> bool {
         self.read(|state| state.poller_count > 0)
+    }
+
+    /// Rule FENCE-5: suspends or resumes the scheduled fences. That must not depend on a payment.
+    pub fn set_suspended(&self, is_suspended: bool) {
+        (self.0).send_if_modified(|state| {
+            std::mem::replace(&mut state.is_suspended, is_suspended) != is_suspended
+        });
     }
 
     /// Records that the store has everything up to `height`, which passes scheduled fences.

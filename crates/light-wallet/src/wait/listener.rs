@@ -1,14 +1,15 @@
-//! Reads consecutive streams of records, and stores each update.
+//! Reads consecutive streams of records, and replaces the operators that fail.
 //!
-//! Rule RECORD-6: a record never causes or moves a request. The wallet verifies and stores every
-//! checkpoint, because the next request shows the stored one, and then pauses until a tick.
+//! Rule RECORD-6: a record never causes or moves a request, so each update is followed by a pause
+//! until a tick.
 
 use std::{sync::Arc, time::Duration};
 
 use futures::future::join;
-use shardnote_pir::{Record, RecordProgress, RecordReader, RecordUpdate, list_tag_days};
-use shardnote_protocol::{request::get_tag_period, tag::LookupKey};
+use shardnote_pir::{RecordUpdate, list_tag_days};
+use shardnote_protocol::{header::Header, request::get_tag_period, tag::LookupKey};
 use shardnote_wallet_core::{
+    context::Context,
     error::{GatewayFault, Result},
     gateways::{AttemptError, Gateway},
     store::{Cursor, ShardStatuses, Store, SyncedBlock},
@@ -17,12 +18,11 @@ use shardnote_wallet_core::{
 use super::{
     slots::WaitTarget,
     stream::{Event, RecordStream},
+    updates::UpdateChain,
 };
 use crate::{
     apply::apply_hits,
     blocks::BatchSearcher,
-    checkpoint::VerifiedCheckpoint,
-    hit::{BatchLocation, Hit},
     keys::TagId,
     operators::{
         CALL_TICKS_PER_EPOCH, DECODING_TICKS_PER_EPOCH, OperatorPool, TIMEOUT_EPOCH_COUNT,
@@ -30,6 +30,8 @@ use crate::{
     },
 };
 
+/// A stream is late once its newest block is this much older than its most timely one was.
+const MAX_DELAY_EPOCH_COUNT: u32 = 2;
 /// The stream of one request is replaced after this many epochs, before operators end it.
 const REQUEST_STREAM_EPOCH_COUNT: u32 = 32;
 /// The stream of a whole wallet is replaced this often, which moves its slots past what was paid.
@@ -40,7 +42,7 @@ const WALLET_STREAM_EPOCH_COUNT: u32 = 4;
 pub(super) enum Step {
     /// Nothing is stored.
     Idle,
-    /// The store has a checkpoint with this height.
+    /// An update is stored, and the updates up to `height` are verified.
     Stored { height: u64 },
     /// The listener has missed a table, and cannot continue.
     Gap,
@@ -48,12 +50,13 @@ pub(super) enum Step {
 
 pub(super) struct Listener {
     pub target: WaitTarget,
-    reader: RecordReader,
+    updates: UpdateChain,
     stream: Option<(RecordStream, Slots)>,
     /// The faults of streams since the last answer from a table.
     fault_count: usize,
-    /// Set while `reader` is ahead of the store.
-    has_gap: bool,
+    /// The timestamp of the newest block, and the least monotonic time minus timestamp of any.
+    timestamp_ms: u64,
+    min_delay_ms: i128,
     /// No request starts earlier.
     resume_at: Duration,
     /// The height of a fence that the reader has not reached, and since when.
@@ -78,18 +81,16 @@ fn read_request_sequence(store: &Store) -> Result<u64> {
 impl Listener {
     /// Receives the payments to `target` that the home shard mints after `cursor`.
     pub fn new(pool: &OperatorPool, target: WaitTarget, cursor: Cursor) -> Self {
-        let (shard, height) = (pool.context.shard(), cursor.height());
         Self {
             target,
-            reader: RecordReader::new(
-                shard,
-                height,
-                cursor.local_frontier,
-                cursor.receipt_frontier,
+            timestamp_ms: cursor.timestamp_ms(),
+            min_delay_ms: compute_delay_ms(
+                pool.context.clock.monotonic_time(),
+                cursor.timestamp_ms(),
             ),
+            updates: UpdateChain::new(&pool.context, cursor),
             stream: None,
             fault_count: 0,
-            has_gap: false,
             resume_at: Duration::ZERO,
             unreached_fence: None,
             unread_mint: None,
@@ -102,11 +103,18 @@ impl Listener {
         (self.stream, self.unreached_fence) = (None, None);
     }
 
+    /// Tells whether the stream or the home shard has fallen behind.
+    pub fn is_late(&self, context: &Context) -> bool {
+        let max_delay = context.get_epoch_duration(MAX_DELAY_EPOCH_COUNT);
+        compute_delay_ms(context.clock.monotonic_time(), self.timestamp_ms) - self.min_delay_ms
+            > max_delay.as_millis() as i128
+    }
+
     /// Handles one reply or one fault. Fails only if no group of operators starts a stream.
     pub async fn receive_event(&mut self, pool: &OperatorPool) -> Result<Step> {
         let context = &pool.context;
         context.clock.sleep_until(self.resume_at).await;
-        if self.has_gap {
+        if self.updates.has_gap() {
             return Ok(Step::Gap);
         }
         let result = self.handle_event(pool).await;
@@ -124,7 +132,13 @@ impl Listener {
         };
         let event = stream.receive_event(pool.timeout() / 2).await;
         let received_at = clock.monotonic_time();
-        if event.is_ok() && self.is_outdated(pool, &stream, &slots, received_at).await? {
+        let is_outdated =
+            event.is_ok() && self.is_outdated(pool, &stream, &slots, received_at).await?;
+        let event = match is_outdated {
+            true => self.updates.check_newest(&pool.context).and(event),
+            false => event,
+        };
+        if is_outdated && event.is_ok() {
             // The reply may hold a table with a payment to a new request, so it is read again.
             let entry = Arc::clone(&stream.group.entry);
             let (stream, result) = join(
@@ -153,6 +167,12 @@ impl Listener {
             }
             Err(AttemptError::Wallet(error)) => Err(error),
             Err(AttemptError::Gateway(fault)) => {
+                // Otherwise the next entry gateway would be blamed for the false updates of this one.
+                let fault = self
+                    .updates
+                    .check_newest(&pool.context)
+                    .err()
+                    .unwrap_or(fault);
                 self.fault_count += 1;
                 if !pool.replace_suspect(&stream.group, &fault, self.fault_count) {
                     stream.group.entry.mark_failed();
@@ -202,8 +222,8 @@ impl Listener {
         );
         let lifetime =
             context.get_epoch_duration(self.get_stream_epoch_count() + TIMEOUT_EPOCH_COUNT);
+        let now_ms = self.updates.ledger_time_ms();
         let slots = context.read_store(move |store| {
-            let now_ms = store.read_cursor()?.ledger_time_ms();
             let first_day = *list_tag_days(&store.account.genesis.timing, now_ms).start();
             let last_day = get_tag_period(now_ms.saturating_add(lifetime.as_millis() as u64));
             Ok(Slots {
@@ -224,7 +244,7 @@ impl Listener {
                 tick,
             ))
             .await;
-        let reader = &self.reader;
+        let reader = self.updates.reader();
         if let Some(group) = previous_group {
             match RecordStream::open(pool, group.clone(), reader, keys).await {
                 Ok(stream) => return Ok((stream, slots)),
@@ -246,39 +266,14 @@ impl Listener {
         let (context, is_tail_long) = (&pool.context, update.is_tail_long);
         let (received_at, has_answers) =
             (context.clock.monotonic_time(), !update.answers.is_empty());
-        let progress = self
-            .reader
-            .accept_update(&stream.query, update, |checkpoint| {
-                checkpoint
-                    .verify(context.committees(), context.shard())
-                    .is_ok()
-            });
-        let RecordProgress {
-            checkpoint,
-            groups,
-            records,
-            record_groups,
-        } = progress.map_err(|error| stream.group.attribute_error(error))?;
-        let (checkpoint, height) = (
-            VerifiedCheckpoint::new(checkpoint, groups),
-            self.reader.height(),
-        );
-        let is_withholding = self.is_table_withheld(pool, &checkpoint.cursor);
-        let timing = &context.genesis().timing;
-        let hits = Vec::from_iter(records.into_iter().filter_map(|record| {
-            let days = list_tag_days(timing, record.info.save_time_ms());
-            let tag = slots.tags[record.slot_index].filter(|tag| days.contains(&tag.day))?;
-            Some(convert_record(record, tag))
-        }));
-        // The records' groups stay out of the checkpoint, where they could save a request for a path.
-        let apply = move |store: &Store| {
-            apply_hits(store, &hits)?;
-            (record_groups.iter())
-                .try_for_each(|(&(tree, id), &group)| store.write_needed_group(tree, id, group))
-        };
-        self.has_gap = true;
-        pool.commit_findings(checkpoint, apply).await?;
-        self.has_gap = false;
+        let header = update.proof.header.clone();
+        (self.updates)
+            .store_update(pool, stream, &slots.tags, update)
+            .await?;
+        self.timestamp_ms = header.context.timestamp_ms;
+        self.min_delay_ms =
+            (self.min_delay_ms).min(compute_delay_ms(received_at, self.timestamp_ms));
+        let is_withholding = self.is_table_withheld(pool, &header);
         self.pause_until_tick(pool, received_at);
         if has_answers {
             self.fault_count = 0;
@@ -288,8 +283,13 @@ impl Listener {
             false => self.tail = None,
         }
         match is_withholding {
-            true => Err(GatewayFault::Behind { height }.into()),
-            false => Ok(Step::Stored { height }),
+            true => Err(GatewayFault::Behind {
+                height: header.height,
+            }
+            .into()),
+            false => Ok(Step::Stored {
+                height: self.updates.checked_height(),
+            }),
         }
     }
 
@@ -329,10 +329,11 @@ impl Listener {
 
     /// Rule RECORD-5: tells whether the entry gateway sends checkpoints, but not their tables. A tick
     /// ends with the first seal that is an epoch newer than its start, if not earlier.
-    fn is_table_withheld(&mut self, pool: &OperatorPool, cursor: &Cursor) -> bool {
-        let next_position = self.reader.next_position();
-        let time_ms = (cursor.header.as_ref()).and_then(|header| header.active_time_ms());
-        let newest = (cursor.receipt_frontier.leaf_count(), time_ms.unwrap_or(0));
+    fn is_table_withheld(&mut self, pool: &OperatorPool, header: &Header) -> bool {
+        let next_position = self.updates.reader().next_position();
+        let minted_count =
+            (header.shard_summary()).map_or(0, |(_, summary)| summary.minted_seal.leaf_count);
+        let newest = (minted_count, header.active_time_ms().unwrap_or(0));
         self.unread_mint = [self.unread_mint, Some(newest)]
             .into_iter()
             .flatten()
@@ -345,7 +346,7 @@ impl Listener {
     /// Rule RECORD-5: fails if the stream has stayed behind a fence.
     fn check_fence(&mut self, pool: &OperatorPool, now: Duration) -> Result<(), GatewayFault> {
         let (height, newest) = (
-            self.reader.height(),
+            self.updates.reader().height(),
             (pool.context.fences().final_height(), now),
         );
         self.unreached_fence = [self.unreached_fence, Some(newest)]
@@ -377,12 +378,7 @@ async fn update_statuses(pool: &OperatorPool, entry: &Gateway) -> Result<()> {
     }
 }
 
-fn convert_record(record: Record, tag: TagId) -> Hit {
-    Hit {
-        tag,
-        batch: BatchLocation::from_table(record.leaf, record.leaf_path.position, &record.info),
-        output: record.output,
-        batch_path: record.batch_path,
-        transaction_outputs: Vec::new(),
-    }
+/// Returns the age of a block, plus the unknown offset of the monotonic time `now`.
+fn compute_delay_ms(now: Duration, timestamp_ms: u64) -> i128 {
+    now.as_millis() as i128 - i128::from(timestamp_ms)
 }

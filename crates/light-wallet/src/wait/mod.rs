@@ -6,6 +6,7 @@
 mod listener;
 mod slots;
 mod stream;
+mod updates;
 
 use std::{
     convert::Infallible,
@@ -184,6 +185,10 @@ impl Waiter {
         }
         let receive = async {
             loop {
+                // Rule FENCE-5: without a sync the process is stale anyway, so a fence can only show
+                // whether a late stream is the entry gateway's fault.
+                (context.fences())
+                    .set_suspended(last_sync_start.is_none() && !listener.is_late(context));
                 match listener.receive_event(pool).await? {
                     Step::Gap => return Ok(false),
                     // Before its first sync, the process knows nothing about its other requests.

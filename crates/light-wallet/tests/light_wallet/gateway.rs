@@ -73,6 +73,8 @@ pub enum Fault {
     WithholdAnswers,
     /// It inverts a bit of each record, after a valid MAC.
     CorruptRecords,
+    /// Its streams of records have invalid certificates.
+    FalseCertificates,
 }
 
 pub struct MemoryGateway {
@@ -172,6 +174,9 @@ impl MemoryGateway {
                             .filter(|_| fault == Fault::CorruptRecords)
                         {
                             answer.bytes[40] ^= 1;
+                        }
+                        if fault == Fault::FalseCertificates {
+                            update.proof.certificate.signatures[0].1.0[0] ^= 1;
                         }
                         RecordReply::Update(update)
                     }

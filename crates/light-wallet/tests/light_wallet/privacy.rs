@@ -1,7 +1,7 @@
 //! Rules PRIV-3 and LIGHT-4: the sequence, sizes and times of calls show neither that a wallet was
 //! paid nor where it pays, whatever its entry gateway does.
 
-use std::{collections::HashSet, time::Duration};
+use std::{cell::OnceCell, collections::HashSet, time::Duration};
 
 use prost::Message;
 use shardnote_api::proto::Payload;
@@ -18,7 +18,7 @@ use shardnote_wallet_core::{PaymentStatus::Settled, RequestEntry};
 
 use crate::{
     gateway::{FOLLOW_RECORDS_METHOD, Fault},
-    harness::{Device, EPOCH, HOME_SHARD, REMOTE_SHARD, World},
+    harness::{Device, EPOCH, FEE, HOME_SHARD, REMOTE_SHARD, World},
     observer::{
         Behavior::{self, *},
         Observation, Trace, observe_process,
@@ -311,6 +311,61 @@ async fn failover_and_periodic_sync_of_a_wait_show_no_payment() {
         [count_calls("FollowRecords"), count_calls("GetManifest")],
         [3, 3]
     );
+}
+
+/// Rule RECORD-6: only the paid wallet verifies the update with its record. The wait is killed, and the
+/// next process asks for a path. In `false_epochs`, the entry gateway's certificates are invalid.
+#[tokio::test(start_paused = true)]
+async fn request_after_a_killed_wait_shows_no_payment() {
+    for (false_epochs, expected_paid) in [(0..0, true), (5..9, true), (2..5, false), (2..9, false)]
+    {
+        let world = World::start().await;
+        let (paid, unpaid) = (world.create_wallet().await, world.create_wallet().await);
+        let invoice = OnceCell::new();
+        let watch = async |process: &Device, is_payee: bool| {
+            let (entry, uri) = process.issue_entry(Invoice, None).await.unwrap();
+            if is_payee {
+                invoice.set(uri).unwrap();
+            }
+            let watch = process.watch_request(entry.id.parse().unwrap(), 30 * EPOCH, |_| {});
+            tokio::time::timeout(8 * EPOCH, watch).await.unwrap_err();
+        };
+        let pay_during_wait = async {
+            for epoch in 1..8 {
+                world.wait_for_epochs(1).await;
+                let fault = false_epochs.contains(&epoch);
+                world.set_fault(0, fault.then_some(Fault::FalseCertificates));
+                world.save_traffic(3);
+                if epoch == 2 {
+                    world.save_income(REMOTE_SHARD, invoice.get().unwrap(), 50);
+                }
+            }
+        };
+        let (paid_trace, unpaid_trace, ()) = tokio::join!(
+            biased;
+            observe_process(&paid, Honest, async |process| watch(process, true).await),
+            observe_process(&unpaid, Honest, async |process| watch(process, false).await),
+            pay_during_wait,
+        );
+        assert_eq!(is_paid(&paid).await, expected_paid, "{false_epochs:?}");
+        assert_eq!(paid_trace.calls, unpaid_trace.calls, "{false_epochs:?}");
+        assert_eq!(paid_trace.events, unpaid_trace.events, "{false_epochs:?}");
+        let issue = async |process: &Device| _ = process.issue_request(Invoice).await;
+        let (paid_trace, unpaid_trace) = tokio::join!(
+            biased;
+            observe_process(&paid, Honest, issue),
+            observe_process(&unpaid, Honest, issue),
+        );
+        assert_eq!(paid_trace.calls[0].method, "GetSpendContext");
+        assert_eq!(
+            paid_trace.messages, unpaid_trace.messages,
+            "{false_epochs:?}"
+        );
+        if expected_paid {
+            let status = paid.pay_member("all", REMOTE_SHARD, 50 - FEE).await;
+            assert_eq!(status, Settled);
+        }
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -132,6 +132,7 @@ async fn lying_entry_gateway_only_delays_a_payment() {
         (Fault::WithholdAnswers, 3..8),
         (Fault::Stale { height: 0 }, 3..8),
         (Fault::CorruptRecords, 25..28),
+        (Fault::FalseCertificates, 5..8),
     ] {
         let world = World::start().await;
         let phone = world.create_wallet().await;

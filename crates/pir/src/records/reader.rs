@@ -20,6 +20,7 @@ use crate::{Operators, QueryError, client::QueryKeys, table::xor_into};
 
 /// How far a wallet has read the tables and both trees. It outlives streams, so that the next one
 /// continues without a gap.
+#[derive(Clone)]
 pub struct RecordReader {
     shard: ShardId,
     height: u64,

@@ -31,6 +31,10 @@ async fn fetch_fences(context: Context, interval: Duration) -> Infallible {
     let mut due_at = clock.monotonic_time() + interval;
     loop {
         clock.sleep_until(due_at).await;
+        if context.fences().read(|state| state.is_suspended) {
+            (context.fences().wait_until(|state| !state.is_suspended)).await;
+            due_at = clock.monotonic_time();
+        }
         let fence = fetch_fence(&context).await;
         let now = clock.monotonic_time();
         context.fences().update(|state| match fence {

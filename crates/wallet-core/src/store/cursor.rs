@@ -216,7 +216,13 @@ impl Store<'_> {
         Ok(())
     }
 
+    /// Discards the deferred checkpoints, which extend the old cursor.
     pub fn write_cursor(&self, cursor: &Cursor) -> Result<()> {
+        self.delete_deferred_checkpoints()?;
+        self.replace_cursor(cursor)
+    }
+
+    pub(super) fn replace_cursor(&self, cursor: &Cursor) -> Result<()> {
         if !cursor.matches_anchor() {
             return Err(WalletError::Corrupt {
                 detail: "its trees do not match the certified anchor",

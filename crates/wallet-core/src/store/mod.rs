@@ -2,6 +2,7 @@
 
 mod calls;
 mod cursor;
+mod deferred;
 mod expiry;
 mod fees;
 mod freshness;
@@ -30,6 +31,7 @@ mod wages;
 
 pub use self::{
     cursor::{Cursor, ShardStatuses, SyncedBlock},
+    deferred::CheckpointDigest,
     freshness::{Finality, SyncState},
     intents::Intent,
     lag::ChainLag,

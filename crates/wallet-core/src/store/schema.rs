@@ -53,6 +53,7 @@ const MIGRATIONS: &[Migration] = &[
         sql.run_script(include_str!("schema_ledger_time.sql"))?;
         sql.run_script(include_str!("schema_save_times.sql"))?;
         sql.run_script(include_str!("schema_conflict.sql"))?;
+        sql.run_script(include_str!("schema_deferred.sql"))?;
         sql.run_script(include_str!("schema_fees.sql"))?;
         sql.run_script(include_str!("schema_moves.sql"))?;
         sql.run_script(include_str!("schema_revisions.sql"))?;
