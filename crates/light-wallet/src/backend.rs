@@ -41,7 +41,7 @@ use crate::{
     plan::{self, Holdings},
     state::has_undecided_head,
     sync::Synchronizer,
-    wait::{WaitOrigins, Waiter},
+    wait::{PollEnd, WaitOrigins, Waiter},
 };
 
 /// A wallet that keeps polling has little to scan, so it starts that beside a sync that takes longer.
@@ -272,14 +272,15 @@ impl LightBackend {
         }
         let run_followers = async {
             loop {
-                self.run_followers(self.monotonic_time() + context.get_epoch_duration(1))
-                    .await?;
+                self.run_followers(Duration::MAX).await?;
             }
         };
         let result = match select(pin!(waiter.poll_payments(address)), pin!(run_followers)).await {
             Either::Left((result, _)) | Either::Right((result, _)) => result,
         };
-        self.follow_pending_transactions().await?;
+        if !matches!(result, Ok(PollEnd::Early)) {
+            self.follow_pending_transactions().await?;
+        }
         result?;
         context.read_sync_state().await
     }

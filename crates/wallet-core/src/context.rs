@@ -92,6 +92,7 @@ impl Context {
         write: impl FnOnce(&Store) -> Result<T> + MaybeSend + 'static,
     ) -> Result<T> {
         self.write_store_deferred(|store| {
+            store.save_key_changes()?;
             store.accept_deferred_checkpoints()?;
             write(store)
         })
@@ -104,11 +105,7 @@ impl Context {
         &self,
         write: impl FnOnce(&Store) -> Result<T> + MaybeSend + 'static,
     ) -> Result<T> {
-        self.run_transaction(Access::Write, |store| {
-            store.save_key_changes()?;
-            write(store)
-        })
-        .await
+        self.run_transaction(Access::Write, write).await
     }
 
     /// Returns the cursor after the deferred checkpoints, so a request may depend on it.

@@ -43,7 +43,11 @@ pub(super) enum Step {
     /// Nothing is stored.
     Idle,
     /// An update is stored, and the updates up to `height` are verified.
-    Stored { height: u64 },
+    Stored {
+        height: u64,
+        /// Whether the update may have changed a request. That depends on payments.
+        is_applied: bool,
+    },
     /// The listener has missed a table, and cannot continue.
     Gap,
 }
@@ -57,6 +61,8 @@ pub(super) struct Listener {
     /// The timestamp of the newest block, and the least monotonic time minus timestamp of any.
     timestamp_ms: u64,
     min_delay_ms: i128,
+    /// When the last reply or fault arrived.
+    received_at: Duration,
     /// No request starts earlier.
     resume_at: Duration,
     /// The height of a fence that the reader has not reached, and since when.
@@ -91,6 +97,7 @@ impl Listener {
             updates: UpdateChain::new(&pool.context, cursor),
             stream: None,
             fault_count: 0,
+            received_at: Duration::ZERO,
             resume_at: Duration::ZERO,
             unreached_fence: None,
             unread_mint: None,
@@ -101,6 +108,11 @@ impl Listener {
     /// Ends the stream. The next one continues without a gap.
     pub fn close_stream(&mut self) {
         (self.stream, self.unreached_fence) = (None, None);
+    }
+
+    /// Unlike the end of [`Self::receive_event`], this time depends on no payment.
+    pub fn received_at(&self) -> Duration {
+        self.received_at
     }
 
     /// Tells whether the stream or the home shard has fallen behind.
@@ -132,6 +144,7 @@ impl Listener {
         };
         let event = stream.receive_event(pool.timeout() / 2).await;
         let received_at = clock.monotonic_time();
+        self.received_at = received_at;
         let is_outdated =
             event.is_ok() && self.is_outdated(pool, &stream, &slots, received_at).await?;
         let event = match is_outdated {
@@ -263,11 +276,10 @@ impl Listener {
         slots: &Slots,
         update: RecordUpdate,
     ) -> Result<Step, AttemptError> {
-        let (context, is_tail_long) = (&pool.context, update.is_tail_long);
-        let (received_at, has_answers) =
-            (context.clock.monotonic_time(), !update.answers.is_empty());
+        let is_tail_long = update.is_tail_long;
+        let (received_at, has_answers) = (self.received_at, !update.answers.is_empty());
         let header = update.proof.header.clone();
-        (self.updates)
+        let is_verified = (self.updates)
             .store_update(pool, stream, &slots.tags, update)
             .await?;
         self.timestamp_ms = header.context.timestamp_ms;
@@ -289,6 +301,7 @@ impl Listener {
             .into()),
             false => Ok(Step::Stored {
                 height: self.updates.checked_height(),
+                is_applied: is_verified || is_tail_long,
             }),
         }
     }

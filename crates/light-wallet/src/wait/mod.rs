@@ -37,6 +37,18 @@ use crate::{
 /// records miss, and is independent of what they find.
 const SYNC_INTERVAL_EPOCH_COUNT: u32 = 30;
 
+/// A poll for one request returns at this interval, and whenever the request may have changed.
+const REQUEST_POLL_EPOCH_COUNT: u32 = 3;
+
+/// Why a poll has returned.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum PollEnd {
+    /// Its time depends on no payment.
+    Scheduled,
+    /// A payment may be the cause, so no request may follow.
+    Early,
+}
+
 /// The checkpoints after which a stream of records needs no sync. Clones share them.
 #[derive(Clone, Default)]
 pub(crate) struct WaitOrigins(Arc<Mutex<Origins>>);
@@ -60,6 +72,8 @@ pub(crate) struct Waiter {
     sync_due_at: Duration,
     /// A poll that reads no stream starts no earlier.
     next_poll_at: Duration,
+    /// The first reply after this time ends a poll.
+    poll_due_at: Duration,
     last_poll_end: Duration,
     last_success_at: Duration,
 }
@@ -101,6 +115,7 @@ impl Waiter {
             sync: None,
             sync_due_at: Duration::ZERO,
             next_poll_at: Duration::ZERO,
+            poll_due_at: Duration::ZERO,
             last_poll_end: Duration::ZERO,
             last_success_at: Duration::ZERO,
         }
@@ -117,9 +132,9 @@ impl Waiter {
         self.listener.iter_mut().for_each(Listener::close_stream);
     }
 
-    /// Stores the next update for the request with `address`, or for any. Returns after about an epoch
-    /// without one. Where records would leave a gap, it runs a complete sync instead.
-    pub async fn poll_payments(&mut self, address: Option<Address>) -> Result<()> {
+    /// Stores updates until the request with `address` may have changed. Without `address`, it returns
+    /// after each update or about an epoch. Where records would leave a gap, it runs a complete sync.
+    pub async fn poll_payments(&mut self, address: Option<Address>) -> Result<PollEnd> {
         let context = self.synchronizer.pool.context.clone();
         if context.clock.measure_since(self.last_poll_end)
             > context.get_epoch_duration(TIMEOUT_EPOCH_COUNT)
@@ -128,23 +143,24 @@ impl Waiter {
         }
         let result = self.receive_or_sync(address).await;
         self.last_poll_end = context.clock.monotonic_time();
-        result.inspect(|()| self.last_success_at = self.last_poll_end)
+        result.inspect(|_| self.last_success_at = self.last_poll_end)
     }
 
-    async fn receive_or_sync(&mut self, address: Option<Address>) -> Result<()> {
+    async fn receive_or_sync(&mut self, address: Option<Address>) -> Result<PollEnd> {
         let context = self.synchronizer.pool.context.clone();
         let position = context.read_store(|store| Ok(LightState::read(store)?.position));
         if matches!(position.await?, ReadPosition::Tables(_)) {
             self.select_listener(address);
-            if self.receive_update().await? {
-                return Ok(());
+            if let Some(end) = self.receive_updates().await? {
+                return Ok(end);
             }
         }
         (self.listener, self.sync) = (None, None);
         self.origins.lock_origins().sync = None;
         context.clock.sleep_until(self.next_poll_at).await;
         self.next_poll_at = context.clock.monotonic_time() + context.get_epoch_duration(1);
-        self.origins.run_sync(&self.synchronizer).await
+        self.origins.run_sync(&self.synchronizer).await?;
+        Ok(PollEnd::Scheduled)
     }
 
     /// Keeps the listener if it waits for `address`. A new one starts at the request's issuing, or else
@@ -172,16 +188,21 @@ impl Waiter {
         self.listener = Some(Listener::new(pool, target, cursor));
     }
 
-    /// Returns false if there is no listener, or if it has missed a table.
-    async fn receive_update(&mut self) -> Result<bool> {
+    /// Returns `None` if there is no listener, or if it has missed a table.
+    async fn receive_updates(&mut self) -> Result<Option<PollEnd>> {
         let (pool, Some(listener)) = (&self.synchronizer.pool, &mut self.listener) else {
-            return Ok(false);
+            return Ok(None);
         };
-        let (context, called_at) = (&pool.context, pool.context.clock.monotonic_time());
+        let (context, origins) = (&pool.context, &self.origins);
         let interval = context.get_epoch_duration(SYNC_INTERVAL_EPOCH_COUNT);
-        let last_sync_start = self.origins.get_sync_start();
+        let last_sync_start = origins.get_sync_start();
         if let Some(start) = last_sync_start {
             self.sync_due_at = self.sync_due_at.max(start + interval);
+        }
+        let (is_whole_wallet, poll_due_at) =
+            (listener.target == WaitTarget::Wallet, &mut self.poll_due_at);
+        if is_whole_wallet {
+            *poll_due_at = context.clock.monotonic_time() + context.get_epoch_duration(1);
         }
         let receive = async {
             loop {
@@ -189,21 +210,28 @@ impl Waiter {
                 // whether a late stream is the entry gateway's fault.
                 (context.fences())
                     .set_suspended(last_sync_start.is_none() && !listener.is_late(context));
-                match listener.receive_event(pool).await? {
-                    Step::Gap => return Ok(false),
-                    // Before its first sync, the process knows nothing about its other requests.
-                    Step::Stored { height } if last_sync_start.is_some() => {
-                        (context.fences()).record_check(height, context.clock.monotonic_time());
-                        return Ok(true);
-                    }
-                    Step::Idle
-                        if context.clock.measure_since(called_at)
-                            < context.get_epoch_duration(1) => {}
-                    _ => return Ok(true),
+                let step = listener.receive_event(pool).await?;
+                // Before its first sync, the process knows nothing about its other requests.
+                if let (Step::Stored { height, .. }, Some(_)) = (step, last_sync_start) {
+                    (context.fences()).record_check(height, context.clock.monotonic_time());
+                }
+                let is_due = listener.received_at() >= *poll_due_at
+                    || origins.get_sync_start() != last_sync_start;
+                match step {
+                    Step::Gap => return Ok(None),
+                    Step::Stored { .. } if is_whole_wallet => break,
+                    _ if is_due => break,
+                    Step::Stored {
+                        is_applied: true, ..
+                    } => return Ok(Some(PollEnd::Early)),
+                    _ => {}
                 }
             }
+            *poll_due_at =
+                listener.received_at() + context.get_epoch_duration(REQUEST_POLL_EPOCH_COUNT);
+            Ok(Some(PollEnd::Scheduled))
         };
-        let (synchronizer, origins) = (&self.synchronizer, &self.origins);
+        let synchronizer = &self.synchronizer;
         let (sync, due_at, mut sync_result) = (&mut self.sync, &mut self.sync_due_at, Ok(()));
         let run_sync = async {
             if sync.is_none() {

@@ -95,14 +95,14 @@ impl UpdateChain {
         }
     }
 
-    /// Stores `update` of `stream`, whose slots have `tags`.
+    /// Stores `update` of `stream`, whose slots have `tags`. Tells whether it is verified.
     pub async fn store_update(
         &mut self,
         pool: &OperatorPool,
         stream: &RecordStream,
         tags: &[Option<TagId>],
         update: RecordUpdate,
-    ) -> Result<(), AttemptError> {
+    ) -> Result<bool, AttemptError> {
         let context = &pool.context;
         let (old_height, old_digest) = (self.reader().height(), self.newest.digest);
         let RecordProgress {
@@ -162,7 +162,7 @@ impl UpdateChain {
                 .await?;
         }
         self.has_gap = false;
-        Ok(())
+        Ok(is_verified)
     }
 
     /// A checkpoint that reaches a fence, or that names a new recovery record or key change, affects

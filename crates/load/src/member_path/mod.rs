@@ -5,6 +5,7 @@
 //! | `schedule` | The times of a payment's steps |
 //! | `device`, `prover` | Run the production wallet core in memory, with simulated proofs |
 //! | `payers`, `payments` | Fund these wallets, and run their invoices and payments |
+//! | `pacing` | Spreads the work of the waits that are already paid |
 //! | `syncs` | The daily syncs of other wallets |
 //! | `pairs` | The same path with `shardnote wallet` processes and real proofs |
 //! | `cpu_samples` | Samples the CPU time of the gateways and the generator |
@@ -13,6 +14,7 @@
 mod cpu_samples;
 mod device;
 mod measurement;
+mod pacing;
 mod pairs;
 mod payers;
 mod payments;

@@ -3,7 +3,11 @@
 //! Each payee is a new wallet. After its wait it becomes the next payer of its shard, if this
 //! generator owns that shard.
 
-use std::{future::pending, sync::Arc, time::Duration};
+use std::{
+    future::pending,
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 
 use anyhow::{Context, Result, ensure};
 use futures::FutureExt;
@@ -24,6 +28,7 @@ use tokio::task::JoinSet;
 use super::{
     device::{Device, DeviceFactory, Session},
     measurement::Figure,
+    pacing::poll_paid_wait_on_timer,
     payers::{Payer, PayerPools},
     prover::PaymentTimes,
     recorder::{Recorder, join_tasks, propagate_panic},
@@ -66,7 +71,7 @@ struct PayerProgress {
 
 #[derive(Default)]
 struct PayeeProgress {
-    paid_ms: Option<u64>,
+    paid_ms: OnceLock<u64>,
     byte_count: Option<u64>,
 }
 
@@ -137,7 +142,7 @@ impl MemberPayments {
                 .await;
         }
         let since_pay = |time_ms: Option<u64>| Some(time_ms?.saturating_sub(due_ms));
-        let payee_ms = since_pay(payee.paid_ms);
+        let payee_ms = since_pay(payee.paid_ms.get().copied());
         let preparation_ms =
             proved_ms.map(|time_ms| time_ms.saturating_sub(due_ms - CONFIRMATION_MS));
         // `payee_ms` already has the part of the preparation that outlasted the confirmation.
@@ -246,13 +251,15 @@ impl MemberPayments {
     /// always tell what it must show.
     async fn wait_for_payment(&self, payee: Payee, progress: &mut PayeeProgress) -> Result<()> {
         let (wallet, recorder) = (&payee.session.wallet, &self.recorder);
-        let mut record_status = |entry: &RequestEntry| {
+        let paid_ms = &progress.paid_ms;
+        let record_status = |entry: &RequestEntry| {
             if entry.status == RequestStatus::Paid {
-                progress.paid_ms.get_or_insert(recorder.clock.time_ms());
+                paid_ms.get_or_init(|| recorder.clock.time_ms());
             }
         };
         let duration = Duration::from_millis(WAIT_MS);
-        let wait = wallet.watch_request(payee.id.clone(), duration, &mut record_status);
+        let wait = wallet.watch_request(payee.id.clone(), duration, record_status);
+        let wait = poll_paid_wait_on_timer(wait, duration, || paid_ms.get().is_some());
         let result = wait.await.map_err(Into::into).and_then(|entry| {
             let status = entry.status;
             ensure!(
@@ -274,7 +281,7 @@ impl MemberPayments {
         let view = PayeeView {
             owner: payee.invoice.address.owner,
             started_ms,
-            has_shown_payment: progress.paid_ms.is_some(),
+            has_shown_payment: paid_ms.get().is_some(),
             received: entry.received.0,
             balance: wallet.get_balance().await?.private.0,
         };

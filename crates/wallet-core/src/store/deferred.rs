@@ -69,6 +69,7 @@ impl Store<'_> {
         verified: Checkpoint,
         apply: impl FnOnce(&Self) -> Result<()>,
     ) -> Result<()> {
+        self.save_key_changes()?;
         self.replace_cursor(&Cursor::from_checkpoint(verified))?;
         apply(self)?;
         self.write_deferred_groups(i64::MAX)
