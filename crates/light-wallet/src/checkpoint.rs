@@ -130,7 +130,7 @@ impl OperatorPool {
                 gateway,
             ))
         };
-        let (mut checkpoint, mut source) = self.run_on_gateway(request).await?;
+        let (mut checkpoint, mut source) = self.run_with_hedge(request).await?;
         // Either `source` is behind, or the shard or the device's clock. Other gateways tell which.
         let max_lag_ms = MAX_MINT_LAG_EPOCH_COUNT * context.genesis().timing.epoch_ms;
         for gateway in context

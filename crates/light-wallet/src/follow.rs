@@ -6,7 +6,7 @@ use std::{
     time::Duration,
 };
 
-use futures::StreamExt;
+use futures::{StreamExt, stream};
 use shardnote_api::{FollowEvent, ResponseStream};
 use shardnote_pir::list_tag_days;
 use shardnote_protocol::{
@@ -205,17 +205,27 @@ impl Follower {
             transaction: self.transaction.clone(),
             old_counts,
         };
-        pool.run_on_gateway(|gateway| async move {
+        let clock = &pool.context.clock;
+        pool.run_with_hedge(|gateway| async move {
             let call = gateway.retry_while_overloaded(|| gateway.client.submit_and_follow(request));
+            let mut events = gateway.await_with_timeout(pool.timeout(), call).await?;
+            let deadline = clock.monotonic_time() + pool.timeout();
+            // Only the first event shows that the gateway reaches the nodes.
+            let first_event = clock.run_until(deadline, events.next()).await;
+            let events: ResponseStream<_> = match first_event {
+                Some(Some(event)) => Box::pin(stream::iter([event]).chain(events)),
+                Some(None) => Box::pin(stream::empty()),
+                None => events,
+            };
             Ok(Subscription {
-                events: gateway.await_with_timeout(pool.timeout(), call).await?,
+                events,
                 gateway,
                 old_counts,
                 batch: None,
                 is_decided: false,
                 has_verdict: false,
                 is_refused: false,
-                deadline: pool.context.clock.monotonic_time() + pool.timeout(),
+                deadline,
             })
         })
         .await

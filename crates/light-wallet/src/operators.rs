@@ -15,7 +15,7 @@ use shardnote_protocol::{
 use shardnote_wallet_core::{
     context::Context,
     error::{GatewayFault, Result, WalletError},
-    gateways::{AttemptError, Gateway, fail_over},
+    gateways::{AttemptError, Gateway, fail_over_with_hedge},
 };
 
 const PEER_COUNT: usize = QUERY_OPERATOR_COUNT - 1;
@@ -143,6 +143,36 @@ impl OperatorPool {
     where
         F: Future<Output = Result<T, AttemptError>>,
     {
+        self.run_attempts(false, attempt).await
+    }
+
+    /// Like [`Self::run_on_gateway`], for a small call that a member waits for. After a third of the
+    /// timeout it also asks the next gateway.
+    pub async fn run_with_hedge<T, F>(&self, attempt: impl Fn(Arc<Gateway>) -> F) -> Result<T>
+    where
+        F: Future<Output = Result<T, AttemptError>>,
+    {
+        let (gateways, attempt) = (&self.context.gateways.list_by_preference(), &attempt);
+        self.run_attempts(true, |gateway| async move {
+            let value = attempt(Arc::clone(&gateway)).await?;
+            // An operator that has lost as an entry gateway would also delay a query as a peer.
+            let losers = (gateways.iter()).take_while(|other| !Arc::ptr_eq(other, &gateway));
+            (self.lock_state().operators).sort_by_key(|operator| {
+                (losers.clone()).any(|loser| operator.urls.iter().any(|url| loser.has_url(url)))
+            });
+            Ok(value)
+        })
+        .await
+    }
+
+    async fn run_attempts<T, F>(
+        &self,
+        has_hedge: bool,
+        attempt: impl Fn(Arc<Gateway>) -> F,
+    ) -> Result<T>
+    where
+        F: Future<Output = Result<T, AttemptError>>,
+    {
         let fast_timeout = self.context.get_epoch_duration(TIMEOUT_EPOCH_COUNT);
         let attempt = &attempt;
         let run_attempts = || {
@@ -150,7 +180,11 @@ impl OperatorPool {
             if let Some(url) = self.lock_affinity_url() {
                 gateways.sort_by_key(|gateway| gateway.url != *url);
             }
-            fail_over(gateways, move |gateway| async move {
+            let hedge_delay = match has_hedge {
+                true => self.timeout() / TIMEOUT_EPOCH_COUNT,
+                false => Duration::MAX,
+            };
+            fail_over_with_hedge(gateways, hedge_delay, move |gateway| async move {
                 let value = attempt(Arc::clone(&gateway)).await?;
                 if let Some(mut url) = self.lock_affinity_url() {
                     url.clone_from(&gateway.url);

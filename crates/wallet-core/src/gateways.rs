@@ -7,6 +7,7 @@ use std::{
     time::Duration,
 };
 
+use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use rand::seq::SliceRandom;
 use shardnote_api::{ApiError, GatewayClient, MIN_RESPONSE_BYTES_PER_SECOND};
 use shardnote_protocol::{committee_tracker::CommitteeTracker, network::Network};
@@ -199,18 +200,48 @@ impl Gateways {
 /// Runs `attempt` on each of `gateways` in turn, until it succeeds or the wallet itself fails.
 pub async fn fail_over<T, F>(
     gateways: Vec<Arc<Gateway>>,
+    attempt: impl FnMut(Arc<Gateway>) -> F,
+) -> Result<T>
+where
+    F: Future<Output = Result<T, AttemptError>>,
+{
+    fail_over_with_hedge(gateways, Duration::MAX, attempt).await
+}
+
+/// Like [`fail_over`], but an attempt that has run alone for `hedge_delay` is joined by the next one.
+/// If that succeeds first, the earlier gateway counts as failed.
+pub async fn fail_over_with_hedge<T, F>(
+    gateways: Vec<Arc<Gateway>>,
+    hedge_delay: Duration,
     mut attempt: impl FnMut(Arc<Gateway>) -> F,
 ) -> Result<T>
 where
     F: Future<Output = Result<T, AttemptError>>,
 {
-    let mut failures = Vec::new();
-    for gateway in gateways {
-        match attempt(Arc::clone(&gateway)).await {
-            Ok(value) => return Ok(value),
-            Err(AttemptError::Gateway(fault)) => failures.push(gateway.record_fault(fault)),
-            Err(AttemptError::Wallet(error)) => return Err(error),
+    let (mut unasked, mut attempts) = (gateways.iter().enumerate(), FuturesUnordered::new());
+    let (mut failures, mut delay) = (Vec::new(), Duration::MAX);
+    loop {
+        if let Some((rank, gateway)) = unasked.next() {
+            if attempts.is_empty() {
+                delay = hedge_delay.max(gateway.proxy_timeout);
+            }
+            attempts.push(attempt(Arc::clone(gateway)).map(move |result| (rank, result)));
+        }
+        let next = match std::mem::replace(&mut delay, Duration::MAX) {
+            Duration::MAX => Some(attempts.next().await),
+            delay => (gateways[0].clock.run_with_timeout(delay, attempts.next())).await,
+        };
+        match next {
+            Some(Some((rank, Ok(value)))) => {
+                (gateways[..rank].iter()).for_each(|gateway| gateway.mark_failed());
+                return Ok(value);
+            }
+            Some(Some((rank, Err(AttemptError::Gateway(fault))))) => {
+                failures.push(gateways[rank].record_fault(fault));
+            }
+            Some(Some((_, Err(AttemptError::Wallet(error))))) => return Err(error),
+            Some(None) => return Err(WalletError::GatewaysFailed { failures }),
+            None => {}
         }
     }
-    Err(WalletError::GatewaysFailed { failures })
 }

@@ -1,6 +1,7 @@
 //! A payment is priced without a sync, proved during its confirmation, and submitted on Pay.
 
 use std::{
+    collections::BTreeSet,
     future::pending,
     sync::{Arc, Mutex},
     time::Duration,
@@ -9,8 +10,9 @@ use std::{
 use shardnote_protocol::{chain::ChainId, keys::WalletKind, request::RequestKind};
 use shardnote_wallet_core::{
     ConfirmedPayment, Outcome, PaymentEvent, PaymentOptions, PaymentState, PaymentStatus, Transfer,
-    TransferAmount, WalletError,
+    TransferAmount, WaitTarget, WalletError,
 };
+use tokio::time::Instant;
 
 use crate::{gateway::Fault, harness::*};
 
@@ -219,5 +221,27 @@ async fn conflict_reports_no_progress_of_the_other_payment() {
             matches!(events[..], [PaymentEvent::Submitted(_)]),
             "{events:?}"
         );
+    }
+}
+
+/// Rule LIGHT-5: the entry gateway falls silent before the wallet is opened, or during the confirmation.
+#[tokio::test(start_paused = true)]
+async fn silent_entry_gateway_delays_a_payment_by_one_epoch() {
+    for is_silent_at_review in [true, false] {
+        let world = World::start().await;
+        let phone = world.create_funded_wallet(100).await.open_again();
+        let entry_index = world.take_calls().last().unwrap().operator_index;
+        world.set_fault(entry_index, is_silent_at_review.then_some(Fault::Silent));
+        let started_at = Instant::now();
+        let payment = answer_review(&phone, 10, EPOCH / 2, true).await.unwrap();
+        world.set_fault(entry_index, Some(Fault::Silent));
+        let options = build_options(WaitTarget::Saved);
+        let outcome = phone.pay_confirmed(payment, &options, pending(), |_| true);
+        assert_eq!(outcome.await.unwrap().status, PaymentStatus::Saved);
+        let duration = started_at.elapsed();
+        assert!(duration < 3 * EPOCH, "{duration:?}");
+        let calls = world.take_calls();
+        let gateways = BTreeSet::from_iter(calls.iter().map(|call| call.operator_index));
+        assert_eq!(gateways.len(), 2);
     }
 }

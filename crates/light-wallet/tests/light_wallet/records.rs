@@ -125,6 +125,26 @@ async fn wait_survives_the_failure_of_each_operator() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn silent_operator_delays_a_new_wait_only_once() {
+    for operator_index in 0..5 {
+        let world = World::start().await;
+        let phone = world.create_wallet().await;
+        world.set_fault(operator_index, Some(Fault::Silent));
+        let started_at = Instant::now();
+        let (entry, invoice) = phone.issue_entry(Invoice, None).await.unwrap();
+        world.save_income(REMOTE_SHARD, &invoice, 50);
+        let duration = (EPOCH * 5 / 2).saturating_sub(started_at.elapsed());
+        let watch = phone.watch_request(entry.id.parse().unwrap(), duration, |_| {});
+        let outcome = watch.await.unwrap().outcome;
+        assert_eq!(
+            outcome,
+            Some(Outcome::Paid),
+            "operator_index={operator_index}"
+        );
+    }
+}
+
 /// The wallet cannot notice a corrupt record, because one of another key looks the same.
 #[tokio::test(start_paused = true)]
 async fn lying_entry_gateway_only_delays_a_payment() {

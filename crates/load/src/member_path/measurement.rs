@@ -30,6 +30,7 @@ pub(super) enum Figure {
     InvoiceMs,
     PayerLagMs,
     PreparationMs,
+    PayerCertifiedMs,
     PayerMs,
     PayeeMs,
     PayeeWithProvingMs,

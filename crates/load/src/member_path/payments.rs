@@ -20,8 +20,8 @@ use shardnote_protocol::{
     text::{Memo, PaymentId},
 };
 use shardnote_wallet::{
-    PaymentOptions, PaymentStatus, RequestEntry, RequestStatus, RequestTerms, Transfer,
-    TransferAmount, generate_payment_id,
+    PaymentEvent, PaymentOptions, PaymentStatus, RequestEntry, RequestStatus, RequestTerms,
+    Transfer, TransferAmount, generate_payment_id,
 };
 use tokio::task::JoinSet;
 
@@ -65,6 +65,7 @@ struct Payee {
 #[derive(Default)]
 struct PayerProgress {
     times: Arc<PaymentTimes>,
+    certified_ms: Arc<OnceLock<u64>>,
     settled_ms: Option<u64>,
     byte_count: Option<u64>,
 }
@@ -151,6 +152,10 @@ impl MemberPayments {
         let mut measurement = recorder.lock_measurement();
         for (figure, value) in [
             (Figure::PreparationMs, preparation_ms),
+            (
+                Figure::PayerCertifiedMs,
+                since_pay(payer.certified_ms.get().copied()),
+            ),
             (Figure::PayerMs, since_pay(payer.settled_ms)),
             (Figure::PayeeMs, payee_ms),
             (
@@ -214,7 +219,19 @@ impl MemberPayments {
         let session = self
             .factory
             .open_paying_session(&payer.device, Arc::clone(&progress.times))?;
-        let (wallet, options) = (&session.wallet, PaymentOptions::default());
+        let certified_ms = Arc::clone(&progress.certified_ms);
+        let record_event = move |event| {
+            if matches!(event, PaymentEvent::Certified { .. }) {
+                certified_ms.get_or_init(|| clock.time_ms());
+            }
+        };
+        let (wallet, options) = (
+            &session.wallet,
+            PaymentOptions {
+                on_event: Some(Arc::new(record_event)),
+                ..PaymentOptions::default()
+            },
+        );
         let transfer = Transfer {
             id: wallet.select_payment_id(&invoice).await?,
             payee: invoice,
