@@ -140,6 +140,8 @@ impl RequestArguments {
             memo: self.memo,
             lifetime: select_lifetime(self.lifetime_seconds, self.expires_at_ms),
         };
+        // Rule LIGHT-8: a sync costs more than the wait, and only an expiry or an earlier payment needs it.
+        let needs_final_sync = !wallet.is_light() || !is_new_sale || terms.lifetime.is_some();
         let id = terms.id.clone();
         let entry = if self.is_recovery {
             wallet.recover_request(terms).await?
@@ -176,9 +178,11 @@ impl RequestArguments {
                 entry.id, entry.status, entry.received
             )
         };
-        let entry = wallet
-            .wait_for_request(id, duration, |entry| print_progress(&format_status(entry)))
-            .await?;
+        let on_change = |entry: &RequestEntry| print_progress(&format_status(entry));
+        let entry = match needs_final_sync {
+            true => wallet.wait_for_request(id, duration, on_change).await?,
+            false => wallet.watch_request(id, duration, on_change).await?,
+        };
         print_advice(&entry);
         let is_paid = entry.outcome == Some(Outcome::Paid);
         Ok(Report::new(json!(entry), format_status(&entry)).with_success(is_paid))

@@ -175,8 +175,12 @@ impl Waiter {
         let new_request = (origins.request).take_if(|(other, _)| Some(&*other) == address.as_ref());
         let (target, (started_at, cursor)) = match (new_request, origins.sync.clone()) {
             (Some((address, cursor)), _) => {
-                let now = pool.context.clock.monotonic_time();
-                (WaitTarget::NewRequest(address), (now, cursor))
+                // A wait of 30 epochs ends before the first sync starts.
+                let (clock, delay) = (&pool.context.clock, pool.context.get_epoch_duration(1) / 2);
+                (
+                    WaitTarget::NewRequest(address),
+                    (clock.monotonic_time() + delay, cursor),
+                )
             }
             (None, Some(sync)) => (
                 address.map_or(WaitTarget::Wallet, WaitTarget::Request),
