@@ -264,8 +264,8 @@ impl MemberPayments {
         Ok(())
     }
 
-    /// A payee whose wait has missed the payment then syncs, as its user would, so the checker can
-    /// always tell what it must show.
+    /// A payee whose wait has missed the payment does not sync, because many such syncs would hide the
+    /// cause of their failure.
     async fn wait_for_payment(&self, payee: Payee, progress: &mut PayeeProgress) -> Result<()> {
         let (wallet, recorder) = (&payee.session.wallet, &self.recorder);
         let paid_ms = &progress.paid_ms;
@@ -277,23 +277,13 @@ impl MemberPayments {
         let duration = Duration::from_millis(WAIT_MS);
         let wait = wallet.watch_request(payee.id.clone(), duration, record_status);
         let wait = poll_paid_wait_on_timer(wait, duration, || paid_ms.get().is_some());
-        let result = wait.await.map_err(Into::into).and_then(|entry| {
-            let status = entry.status;
-            ensure!(
-                status == RequestStatus::Paid,
-                "the wait ended with status={status}"
-            );
-            Ok(entry)
-        });
+        let entry = wait.await?;
         progress.byte_count = Some(payee.session.byte_count());
-        let started_ms = recorder.clock.time_ms();
-        let entry = match recorder.count_failure("unpaid_after_wait", result) {
-            Some(entry) => entry,
-            None => {
-                wallet.sync().await?;
-                wallet.get_request(payee.id).await?
-            }
-        };
+        let (status, started_ms) = (entry.status, recorder.clock.time_ms());
+        ensure!(
+            status == RequestStatus::Paid,
+            "the wait ended with status={status}"
+        );
         record_status(&entry);
         let view = PayeeView {
             owner: payee.invoice.address.owner,
