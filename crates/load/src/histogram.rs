@@ -37,6 +37,11 @@ impl Histogram {
         self.0.values().sum()
     }
 
+    /// Returns the number of values that are less than `limit`.
+    pub fn count_below(&self, limit: u32) -> u64 {
+        self.0.range(..limit).map(|(_, count)| count).sum()
+    }
+
     /// Returns the number of infinite values.
     pub fn infinite_count(&self) -> u64 {
         self.0.get(&NEVER).copied().unwrap_or(0)

@@ -214,7 +214,9 @@ impl Measurement {
             latencies: collect_latencies(result),
             windows: split_into_windows(transfers.clone(), *start_ms, WINDOW_RESOLUTION_MS),
             shard_windows: shard_windows.collect(),
-            transfers_per_seal: seals.map(|seal| seal.transfer_count as u32).collect(),
+            transfers_per_seal: (seals.map(|seal| seal.transfer_count as u32))
+                .filter(|&count| count > 0)
+                .collect(),
             counts: collect_counts(result),
             refusal_causes,
             cpu_cores: result.cpu_cores.clone(),
@@ -332,6 +334,7 @@ impl Measurement {
             "shard_windows": shard_windows.collect::<Vec<_>>(),
             "transfers_per_seal": {
                 "seal_count": seals.count(),
+                "count_below_2000": seals.count_below(2000),
                 "min": seals.get_percentile(0),
                 "median": seals.get_percentile(50),
                 "max": seals.get_percentile(100),
