@@ -1,11 +1,8 @@
 //! What ingest derives once from each verified block, and sends to all of its operator's processes.
 
-use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, LazyLock, OnceLock};
+use std::sync::{Arc, OnceLock};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use rayon::prelude::*;
-use rayon::{ThreadPool, ThreadPoolBuilder};
 use shardnote_api::proto::Payload;
 use shardnote_protocol::block::Block;
 use shardnote_protocol::certificate::{HeaderProof, Segment};
@@ -18,18 +15,11 @@ use shardnote_protocol::transaction::{Effects, Transaction, TransactionId};
 use shardnote_protocol::tree::{BatchTree, Group, GroupId};
 
 use crate::archive::ChainState;
+use crate::lookup_keys::LookupKeyCache;
 
 /// An update has at most this many of a segment's blocks, because the header proofs of a segment
 /// grow with the square of its length. Readers fetch the others when they need them.
 const MAX_UPDATE_BLOCK_COUNT: usize = 16;
-/// A smaller batch is not worth the handover to other threads.
-const MIN_PARALLEL_OUTPUT_COUNT: usize = 64;
-
-/// In Rayon's global pool, a new block would wait behind the tables' work and the tags of old blocks.
-static NEW_BLOCK_POOL: LazyLock<ThreadPool> = LazyLock::new(|| {
-    let builder = ThreadPoolBuilder::new().thread_name(|_| "feed".into());
-    builder.build().expect("the process can start threads")
-});
 
 /// The news of one chain. It does not depend on earlier updates, so a receiver may skip any.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -104,9 +94,8 @@ pub struct Batch {
 #[derive(Clone)]
 pub struct FeedBuilder {
     pub network_id: NetworkId,
-    /// Tag recovery takes most of the time, and only an operator needs it.
-    pub recovers_tags: bool,
-    pub recovered_tag_count: Arc<AtomicU64>,
+    /// Tag recovery takes much of the time, and only an operator needs it.
+    pub lookup_keys: Option<Arc<LookupKeyCache>>,
 }
 
 impl FeedBuilder {
@@ -117,7 +106,8 @@ impl FeedBuilder {
             Vec::from_iter(blocks.filter(|(_, block)| block.header.height > known_height));
         let convert_block = |&(index, block): &(usize, &Block)| {
             let proof = segment.get_header_proof(index)?;
-            let batch = list_outputs(block).map(|outputs| Arc::new(self.build_new_batch(outputs)));
+            let batch =
+                list_outputs(block).map(|outputs| Arc::new(self.build_batch(outputs, true)));
             Some((Arc::new(self.build_block(block, proof)), batch))
         };
         let skipped_count = new_blocks.len().saturating_sub(MAX_UPDATE_BLOCK_COUNT);
@@ -144,27 +134,12 @@ impl FeedBuilder {
         }
     }
 
-    fn build_new_batch(&self, outputs: Vec<CompactOutput>) -> Batch {
-        if !self.recovers_tags || outputs.len() < 2 * MIN_PARALLEL_OUTPUT_COUNT {
-            return self.build_batch(outputs);
-        }
-        NEW_BLOCK_POOL.install(|| self.build_batch(outputs))
-    }
-
     /// `outputs` are those of a certified batch.
-    pub fn build_batch(&self, outputs: Vec<CompactOutput>) -> Batch {
-        let tagged_outputs = if self.recovers_tags {
-            &outputs[..]
-        } else {
-            &[]
-        };
-        (self.recovered_tag_count).fetch_add(tagged_outputs.len() as u64, Ordering::Relaxed);
+    pub fn build_batch(&self, outputs: Vec<CompactOutput>, is_new_block: bool) -> Batch {
         Batch {
-            lookup_keys: (tagged_outputs
-                .par_iter()
-                .with_min_len(MIN_PARALLEL_OUTPUT_COUNT))
-            .map(CompactOutput::recover_lookup_key)
-            .collect(),
+            lookup_keys: (self.lookup_keys.as_ref()).map_or_else(Vec::new, |cache| {
+                cache.recover_keys(&outputs, is_new_block).to_vec()
+            }),
             outputs,
             tree: OnceLock::new(),
         }

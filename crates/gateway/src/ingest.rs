@@ -24,8 +24,9 @@ use crate::publisher::Publisher;
 use crate::queries::{ArchiveReader, find_query_handler};
 use crate::trees::maintain_trees;
 
-/// About 1.5 s of the peak. A subscriber that is further behind must subscribe again.
-const MAX_UNSENT_UPDATE_COUNT: usize = 1024;
+/// About 10 s and 170 MB of the peak. A subscriber that is further behind must subscribe again. Its
+/// queries for the lost updates cost both sides more than the updates would have.
+const MAX_UNSENT_UPDATE_COUNT: usize = 8192;
 
 /// Adds the tasks that extend and maintain the archive of `reader` to `tasks`.
 pub fn start_following(

@@ -36,6 +36,7 @@ use crate::fences::{BatchPacer, FenceBatcher, FenceSource};
 use crate::forwarding::{Forwarder, GrpcIo, ProofScreen};
 use crate::ingest::{IngestService, start_following};
 use crate::ledger::{Ledger, Source};
+use crate::lookup_keys::LookupKeyCache;
 use crate::monitoring::{Monitor, WorkloadMetrics};
 use crate::paying::PaymentReader;
 use crate::queries::ArchiveReader;
@@ -204,14 +205,14 @@ impl Settings {
     fn open_archive(&self) -> Result<ArchiveReader, GatewayError> {
         let config = &self.config;
         let archive = Arc::new(Archive::open(config, &self.network)?);
+        let recovers_tags = self.operator_key.is_some()
+            && (config.role == GatewayRole::Ingest || config.has_tables());
         Ok(ArchiveReader {
             trees: Arc::new(Trees::open(&config.data_directory, archive.clone())?),
             archive,
             builder: FeedBuilder {
                 network_id: *self.network.genesis.id(),
-                recovered_tag_count: Arc::default(),
-                recovers_tags: self.operator_key.is_some()
-                    && (config.role == GatewayRole::Ingest || config.has_tables()),
+                lookup_keys: recovers_tags.then(|| Arc::new(LookupKeyCache::new())),
             },
         })
     }
@@ -299,7 +300,7 @@ impl Assembly {
         }
         // A feed without lookup keys would give the receivers tables in which no payment is found.
         let feed_key =
-            (self.settings.operator_key.as_ref()).filter(|_| reader.builder.recovers_tags);
+            (self.settings.operator_key.as_ref()).filter(|_| reader.builder.lookup_keys.is_some());
         let (ledger, monitor) = (self.ledger.clone(), self.monitor.clone());
         let publisher = start_following(reader, ledger, monitor, &self.committees, &mut self.tasks);
         let mut routes = add_key_change_service(routes, &tracker);

@@ -4,7 +4,6 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use rayon::prelude::*;
 use shardnote_api::ApiError;
 use shardnote_api::proto::Payload;
 use shardnote_api::server::Priority;
@@ -110,26 +109,29 @@ impl Query for BatchesQuery {
     type Answer = Vec<Arc<Batch>>;
 
     fn answer(self, reader: &ArchiveReader, chain: ChainId) -> Result<Self::Answer, ApiError> {
-        let batches = OutputsQuery(self.0).answer(reader, chain)?.into_par_iter();
+        let batches = OutputsQuery(self.0).answer(reader, chain)?.into_iter();
         Ok(batches
-            .map(|outputs| Arc::new(reader.builder.build_batch(outputs)))
+            .map(|outputs| Arc::new(reader.builder.build_batch(outputs, false)))
             .collect())
     }
 }
 
-/// The payer ciphertexts of the shard block at a height.
+/// The payer ciphertexts of the shard blocks at some heights.
 #[derive(BorshSerialize, BorshDeserialize)]
-pub struct PayerCiphertextsQuery(pub u64);
+pub struct PayerCiphertextsQuery(pub Vec<u64>);
 
 impl Query for PayerCiphertextsQuery {
     const KIND: u8 = 4;
-    type Answer = Vec<PayerCiphertext>;
+    type Answer = Vec<Vec<PayerCiphertext>>;
 
     fn answer(self, reader: &ArchiveReader, chain: ChainId) -> Result<Self::Answer, ApiError> {
-        let block = require_record(reader.archive.get_history(chain).read_block(self.0))?;
-        let transactions = block.body.transactions().iter();
-        let outputs = transactions.flat_map(|transaction| &transaction.effects.outputs);
-        Ok(outputs.map(|output| output.payer_ciphertext).collect())
+        let read_ciphertexts = |height| {
+            let block = require_record(reader.archive.get_history(chain).read_block(height))?;
+            let transactions = block.body.transactions().iter();
+            let outputs = transactions.flat_map(|transaction| &transaction.effects.outputs);
+            Ok(outputs.map(|output| output.payer_ciphertext).collect())
+        };
+        self.0.into_iter().map(read_ciphertexts).collect()
     }
 }
 

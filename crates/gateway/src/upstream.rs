@@ -5,9 +5,9 @@ use std::convert::Infallible;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
-use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
+use futures::{StreamExt, TryStreamExt, stream};
 use shardnote_api::{
     ApiError, ChainTip, ClientOptions, Credentials, GatewayClient, GrpcTransport, ServerId,
 };
@@ -27,6 +27,9 @@ const HEALTH_TIMEOUT_EPOCHS: u32 = 2;
 const QUERY_TIMEOUT_EPOCHS: u32 = 5;
 /// A query goes to the next copy too after an epoch divided by this.
 const HEDGES_PER_EPOCH: u32 = 4;
+
+/// A seal needs up to one query for each shard, and catching up must take less than the 0.1 s of a seal.
+const MAX_CONCURRENT_QUERY_COUNT: usize = 16;
 
 /// One entry of `ingest_urls` or `sync_urls`.
 pub struct Upstream {
@@ -207,20 +210,25 @@ impl UpstreamPool {
         result.unwrap_or_else(|_| Err(build_unreachable_error()))
     }
 
-    /// Asks the copies of `chain`. It blocks.
-    pub fn run_query<Q: Query>(
+    /// Asks the copies of the chain of each of `queries`, up to [`MAX_CONCURRENT_QUERY_COUNT`] at once. It blocks.
+    pub fn run_queries<Q: Query>(
         self: &Arc<Self>,
-        chain: ChainId,
-        query: Q,
-    ) -> Result<Q::Answer, ApiError> {
+        queries: Vec<(ChainId, Q)>,
+    ) -> Result<Vec<Q::Answer>, ApiError> {
         let pool = self.clone();
-        let task = self.runtime.spawn(async move {
-            let request = (Q::KIND, chain, query);
-            pool.call_copies(chain, pool.epoch / HEDGES_PER_EPOCH, |copy| {
-                (copy.client).call_with_payload(READ_METHOD, &request, Duration::ZERO)
-            })
-            .await
-        });
+        let run_query = move |(chain, query)| {
+            let pool = pool.clone();
+            async move {
+                let request = (Q::KIND, chain, query);
+                pool.call_copies(chain, pool.epoch / HEDGES_PER_EPOCH, |copy| {
+                    (copy.client).call_with_payload(READ_METHOD, &request, Duration::ZERO)
+                })
+                .await
+            }
+        };
+        let calls = Vec::from_iter(queries.into_iter().map(run_query));
+        let answers = stream::iter(calls).buffered(MAX_CONCURRENT_QUERY_COUNT);
+        let task = self.runtime.spawn(answers.try_collect());
         futures::executor::block_on(task).unwrap_or_else(|_| Err(build_unreachable_error()))
     }
 

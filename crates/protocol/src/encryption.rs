@@ -263,6 +263,12 @@ impl CompactOutput {
         self.tag.recover_lookup_key(&self.commitment)
     }
 
+    /// Returns [`Self::recover_lookup_key`] of each of `outputs`. It is fastest for 32 or more.
+    pub fn recover_lookup_keys(outputs: &[Self]) -> Vec<Option<LookupKey>> {
+        let tags = outputs.iter().map(|output| (output.tag, output.commitment));
+        crate::tag::recover_lookup_keys(&Vec::from_iter(tags))
+    }
+
     /// Opens the output if it was created from `seed` and pays `address`.
     pub fn open_with_seed(&self, address: &Address, seed: &NoteSeed) -> Option<OpenedNote> {
         let plaintext: PayeePlaintext = decrypt(

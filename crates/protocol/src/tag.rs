@@ -4,6 +4,11 @@
 //! Tables list the output under a hash of that key. A tag that is copied to another output recovers
 //! an unrelated key, so only a holder of the one-time key can create an output under its lookup key.
 
+#[cfg(target_arch = "x86_64")]
+mod field;
+#[cfg(target_arch = "x86_64")]
+mod ifma;
+
 use rand::{CryptoRng, RngExt};
 use secp256k1::{
     Message, PublicKey, SecretKey,
@@ -49,6 +54,14 @@ impl Tag {
     /// Rule TAG-1: returns the lookup key of the output with `commitment`, or `None` unless the
     /// tag is signed, `0 < r < n`, `0 < s < n/2`, and `r` is the x-coordinate of a point.
     pub fn recover_lookup_key(&self, commitment: &FieldElement) -> Option<LookupKey> {
+        let signature = self.parse_signature()?;
+        let message = Message::from_digest(derive_message(commitment));
+        Some(hash_public_key(
+            &signature.recover_ecdsa(message).ok()?.serialize(),
+        ))
+    }
+
+    fn parse_signature(&self) -> Option<RecoverableSignature> {
         let Self::Signed(mut bytes) = *self else {
             return None;
         };
@@ -57,12 +70,36 @@ impl Tag {
         let signature = RecoverableSignature::from_compact(&bytes, parity).ok()?;
         let mut normalized = signature.to_standard();
         normalized.normalize_s();
-        if normalized.serialize_compact() != bytes {
-            return None;
-        }
-        let public_key = signature.recover_ecdsa(derive_message(commitment)).ok()?;
-        Some(hash_public_key(&public_key))
+        (normalized.serialize_compact() == bytes).then_some(signature)
     }
+}
+
+/// Returns [`Tag::recover_lookup_key`] of each pair. With AVX-512 IFMA it is several times as fast.
+pub fn recover_lookup_keys(tags: &[(Tag, FieldElement)]) -> Vec<Option<LookupKey>> {
+    let mut public_keys: Vec<Option<[u8; 33]>> = vec![None; tags.len()];
+    #[cfg(target_arch = "x86_64")]
+    {
+        let inputs = tags
+            .iter()
+            .zip(&mut public_keys)
+            .filter_map(|((tag, commitment), key)| {
+                let input =
+                    ifma::SignedMessage::new(&tag.parse_signature()?, derive_message(commitment));
+                Some((input?, key))
+            });
+        let (inputs, keys): (Vec<_>, Vec<_>) = inputs.unzip();
+        for (key, result) in keys.into_iter().zip(ifma::recover_keys(&inputs)) {
+            *key = result;
+        }
+    }
+    let results = tags
+        .iter()
+        .zip(&mut public_keys)
+        .map(|((tag, commitment), key)| match key {
+            Some(key) => Some(hash_public_key(key)),
+            None => tag.recover_lookup_key(commitment),
+        });
+    results.collect()
 }
 
 impl TagSigningKey {
@@ -79,7 +116,7 @@ impl TagSigningKey {
 
     /// Returns the tag of the output with `commitment`. The nonce is that of RFC 6979.
     pub fn sign(&self, commitment: &FieldElement) -> Tag {
-        let message = derive_message(commitment);
+        let message = Message::from_digest(derive_message(commitment));
         let signature =
             self.with_secret_key(|key| RecoverableSignature::sign_ecdsa_recoverable(message, key));
         let (recovery_id, mut bytes) = signature.serialize_compact();
@@ -89,7 +126,7 @@ impl TagSigningKey {
 
     /// Returns the lookup key of every tag that this key signs.
     pub fn compute_lookup_key(&self) -> LookupKey {
-        hash_public_key(&self.with_secret_key(PublicKey::from_secret_key))
+        hash_public_key(&self.with_secret_key(PublicKey::from_secret_key).serialize())
     }
 
     fn with_secret_key<T>(&self, use_key: impl FnOnce(&SecretKey) -> T) -> T {
@@ -101,13 +138,10 @@ impl TagSigningKey {
     }
 }
 
-fn derive_message(commitment: &FieldElement) -> Message {
-    Message::from_digest(blake3::derive_key(
-        "shardnote 2 tag message",
-        &commitment.to_bytes(),
-    ))
+fn derive_message(commitment: &FieldElement) -> [u8; 32] {
+    blake3::derive_key("shardnote 2 tag message", &commitment.to_bytes())
 }
 
-fn hash_public_key(public_key: &PublicKey) -> LookupKey {
-    *derive_secret("shardnote 2 lookup key", &[&public_key.serialize()])
+fn hash_public_key(public_key: &[u8; 33]) -> LookupKey {
+    *derive_secret("shardnote 2 lookup key", &[public_key])
 }

@@ -31,6 +31,27 @@ fn recovers_the_payees_lookup_key_only_from_the_signed_output() {
     }
 }
 
+/// Operators with and without IFMA must build the same tables.
+#[test]
+fn a_batch_recovers_the_keys_of_its_single_outputs() {
+    let rng = &mut ChaCha20Rng::seed_from_u64(2);
+    let outputs = Vec::from_iter((0..200).map(|index| {
+        let mut output = generate_output(rng).compact;
+        match index % 5 {
+            0 => output.tag = Tag::Signed(rng.random()),
+            1 if index % 3 == 0 => output.tag = Tag::Signed([[0; 64], [0xff; 64]][index % 2]),
+            2 if index % 3 == 0 => output.tag = Tag::Unsigned(rng.random()),
+            _ => {}
+        }
+        output
+    }));
+    let expected = Vec::from_iter(outputs.iter().map(CompactOutput::recover_lookup_key));
+    for output_count in [0, 1, 7, 8, 9, 200] {
+        let keys = CompactOutput::recover_lookup_keys(&outputs[..output_count]);
+        assert_eq!(keys, expected[..output_count]);
+    }
+}
+
 #[test]
 fn recovers_no_key_from_a_scalar_outside_its_range() {
     const ORDER: &str = "fffffffffffffffffffffffffffffffebaaedce6af48a03bbfd25e8cd0364141";

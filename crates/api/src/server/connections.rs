@@ -23,6 +23,8 @@ use crate::{KEEPALIVE_INTERVAL, KEEPALIVE_TIMEOUT, MIN_RESPONSE_BYTES_PER_SECOND
 /// One site usually has a whole /48, and so up to 65,536 of the /64 prefixes that count as clients.
 const NETWORK_PREFIX_LENGTH: u32 = 48;
 const MIN_CONNECTION_CAPACITY: u64 = 16;
+/// For files and outgoing connections beyond the reserved ones.
+const MAX_SPARE_DESCRIPTOR_COUNT: u64 = 2048;
 /// A connection is closed when a response frame stays unsent for this long, plus its time at the
 /// minimum rate, or when the client acknowledges no byte for this long.
 const SEND_TIMEOUT: Duration = Duration::from_secs(120);
@@ -43,11 +45,12 @@ pub fn raise_descriptor_limit() -> u64 {
     setrlimit(Resource::RLIMIT_NOFILE, hard_limit, hard_limit).map_or(soft_limit, |()| hard_limit)
 }
 
-/// Returns `max_connections`, or less if that would take more than half of the descriptors that
-/// remain beside `reserved_descriptor_count`.
+/// Returns `max_connections`, or less if that would leave too few descriptors beside
+/// `reserved_descriptor_count`.
 pub(super) fn choose_capacity(max_connections: u32, reserved_descriptor_count: u64) -> u32 {
     let descriptor_limit = raise_descriptor_limit();
-    let capacity = (descriptor_limit.saturating_sub(reserved_descriptor_count) / 2)
+    let free_count = descriptor_limit.saturating_sub(reserved_descriptor_count);
+    let capacity = (free_count - free_count.div_ceil(2).min(MAX_SPARE_DESCRIPTOR_COUNT))
         .max(MIN_CONNECTION_CAPACITY)
         .min(max_connections.max(1).into()) as u32;
     if capacity < max_connections {

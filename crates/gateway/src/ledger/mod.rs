@@ -182,9 +182,20 @@ impl Ledger {
 
     /// Asks the holder of the archive of `chain`, which must be followed. It blocks.
     pub fn run_query<Q: Query>(&self, chain: ChainId, query: Q) -> Result<Q::Answer, ApiError> {
+        require_record(self.run_queries(vec![(chain, query)])?.pop())
+    }
+
+    /// Like [`Self::run_query`]. Another process gets the queries concurrently.
+    fn run_queries<Q: Query>(
+        &self,
+        queries: Vec<(ChainId, Q)>,
+    ) -> Result<Vec<Q::Answer>, ApiError> {
         match &self.source {
-            Source::Archive(reader) => query.answer(reader, chain),
-            Source::Ingest(pool) => pool.run_query(chain, query),
+            _ if queries.is_empty() => Ok(Vec::new()),
+            Source::Archive(reader) => (queries.into_iter())
+                .map(|(chain, query)| query.answer(reader, chain))
+                .collect(),
+            Source::Ingest(pool) => pool.run_queries(queries),
         }
     }
 

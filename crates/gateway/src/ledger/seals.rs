@@ -34,7 +34,7 @@ impl Ledger {
     /// The ledger must follow every shard.
     pub async fn wait_for_seal(self: &Arc<Self>, epoch: u64) -> Seal {
         self.wait_for_height(ChainId::Root, epoch).await;
-        // A query would recover the tags of a block that is only late a second time, from its zone's copy.
+        // A block that is only late costs less than a query for its zone's copy.
         let arrival_time = self.get_arrival_time(ChainId::Root, epoch);
         let mut deadline = arrival_time.map(|time| time + self.epoch() / RETRIES_PER_EPOCH);
         loop {
@@ -114,16 +114,21 @@ impl Ledger {
             }
             results.push(batch.map(&convert_batch));
         }
-        for (chain, indexes) in missing_indexes {
+        let (mut queries, mut query_indexes) = (Vec::new(), Vec::new());
+        for (&chain, indexes) in &missing_indexes {
             let output_counts = indexes
                 .iter()
                 .map(|&index| headers[index].contents.output_count);
             let batch_count = MAX_QUERY_OUTPUT_COUNT / output_counts.fold(1, u32::max);
             for indexes in indexes.chunks(batch_count.max(1) as usize) {
                 let query = create_query(indexes.iter().map(|&index| headers[index]).collect());
-                for (&index, result) in indexes.iter().zip(self.run_query(chain, query)?) {
-                    results[index] = Some(result);
-                }
+                queries.push((chain, query));
+                query_indexes.push(indexes);
+            }
+        }
+        for (indexes, answer) in query_indexes.into_iter().zip(self.run_queries(queries)?) {
+            for (&index, result) in indexes.iter().zip(answer) {
+                results[index] = Some(result);
             }
         }
         require_record(results.into_iter().collect())

@@ -384,7 +384,7 @@ async fn serve_metrics(State(monitor): State<Arc<Monitor>>) -> impl IntoResponse
             damaged_frame_counts.sum(),
             match monitor.ledger.source() {
                 Source::Archive(reader) => {
-                    reader.builder.recovered_tag_count.load(Ordering::Relaxed)
+                    (reader.builder.lookup_keys.as_ref()).map_or(0, |cache| cache.recovered_count())
                 }
                 Source::Ingest(_) => 0,
             },

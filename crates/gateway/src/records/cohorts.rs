@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::{FutureExt, Stream, StreamExt, TryFutureExt, stream};
 use shardnote_api::ApiError;
@@ -12,14 +13,14 @@ use shardnote_pir::operator::records::{
 use shardnote_pir::{MAX_STREAM_EPOCH_COUNT, RecordReply, RecordRequest, TableAnswer};
 use tokio::sync::mpsc::{self, error::TrySendError};
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use super::passes::PassQueue;
 use super::peers::CohortPeers;
 use super::{MAX_NEW_MEMBER_COUNT, RecordState, SlotReservation, Task};
 
 /// Cohorts start at most this often in an epoch. A stream misses nothing by starting late.
-const STARTS_PER_EPOCH: u32 = 8;
+const STARTS_PER_EPOCH: u32 = 4;
 /// How often in an epoch a cohort checks its timeouts.
 const TIMEOUT_CHECKS_PER_EPOCH: u32 = 10;
 /// How often in an epoch a cohort that holds answers checks whether their shards have minted them.
@@ -39,6 +40,7 @@ pub(super) struct CohortRunner {
     pub state: Arc<RecordState>,
     pub passes: PassQueue,
     pub peers: CohortPeers,
+    pub created_at: Instant,
 }
 
 impl CohortRunner {
@@ -72,6 +74,14 @@ impl CohortRunner {
             }
             sleep(self.state.epoch / STARTS_PER_EPOCH).await;
         }
+    }
+
+    /// Returns the next of `check_count` times in each epoch. All cohorts share them, so that one
+    /// wake-up of a thread serves many.
+    fn get_next_check_time(&self, check_count: u32) -> Instant {
+        let interval_ns = (self.state.epoch / check_count).as_nanos().max(1);
+        let offset_ns = (self.created_at.elapsed().as_nanos() + 1).next_multiple_of(interval_ns);
+        self.created_at + Duration::from_nanos(offset_ns as u64)
     }
 
     /// Returns the messages of all `sources`, each with the index of its source. `None` stands for
@@ -118,10 +128,11 @@ impl CohortRunner {
                 true => MINT_CHECKS_PER_EPOCH,
                 false => TIMEOUT_CHECKS_PER_EPOCH,
             };
-            let mut next = match timeout(epoch / check_count, messages.next()).await {
-                Ok(None) => return,
-                result => result.ok().flatten(),
-            };
+            let mut next =
+                match timeout_at(self.get_next_check_time(check_count), messages.next()).await {
+                    Ok(None) => return,
+                    result => result.ok().flatten(),
+                };
             // After a pause of this process, a peer's message must be seen before its timeout.
             while let Some((source_index, message)) = next {
                 match message {

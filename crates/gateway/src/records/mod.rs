@@ -138,6 +138,7 @@ impl RecordService {
             state: state.clone(),
             passes: passes.clone(),
             peers: CohortPeers::new(network, operator_key, client_options, state.epoch),
+            created_at: tokio::time::Instant::now(),
         };
         let (new_members, receiver) = mpsc::channel(MAX_NEW_MEMBER_COUNT);
         tasks.spawn(Arc::new(runner).start_cohorts(receiver));

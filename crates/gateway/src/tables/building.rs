@@ -62,11 +62,13 @@ impl EpochSource for LedgerSource {
     fn read_payer_ciphertexts(
         &self,
         shard: ShardId,
-        height: u64,
-    ) -> Result<Vec<PayerCiphertext>, TableError> {
+        heights: &[u64],
+    ) -> Result<Vec<Vec<PayerCiphertext>>, TableError> {
         let chain = ChainId::Shard(shard);
-        (self.0.run_query(chain, PayerCiphertextsQuery(height)))
-            .map_err(|_| TableError::Source(format!("it lacks height={height} of chain={chain}")))
+        (self
+            .0
+            .run_query(chain, PayerCiphertextsQuery(heights.into())))
+        .map_err(|_| TableError::Source(format!("it lacks a block of chain={chain}")))
     }
 }
 
@@ -117,7 +119,7 @@ pub async fn extend_tables(
     }
 }
 
-/// Writes the payer tables and closed tag tables of new pages, repairs the files that a read found
+/// Writes the files of new pages, repairs the files that a read found
 /// damaged, and otherwise verifies all files in turn.
 pub async fn maintain_files(tables: Arc<Tables>, epoch: Duration) -> Task {
     // The previous process may have stopped before it had written all files of the last page.

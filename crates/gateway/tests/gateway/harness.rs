@@ -347,17 +347,7 @@ pub async fn wait_until<T>(mut check: impl AsyncFnMut() -> Option<T>) -> T {
 impl RunningGateway {
     /// Returns the status code and body of an HTTP/1.0 request. `headers` are whole lines.
     pub async fn get_page_with(&self, path: &str, headers: &str) -> (u16, String) {
-        let mut stream = TcpStream::connect(self.address).await.unwrap();
-        stream
-            .write_all(format!("GET {path} HTTP/1.0\r\n{headers}\r\n").as_bytes())
-            .await
-            .unwrap();
-        let mut response = String::new();
-        stream.read_to_string(&mut response).await.unwrap();
-        (
-            response[9..12].parse().unwrap(),
-            response.split_once("\r\n\r\n").unwrap().1.into(),
-        )
+        fetch_page(self.address, path, headers).await
     }
 
     pub async fn get_page(&self, path: &str) -> (u16, String) {
@@ -366,13 +356,31 @@ impl RunningGateway {
 
     /// Returns the value of the metric with `name`, which includes its labels.
     pub async fn get_metric(&self, name: &str) -> Option<f64> {
-        let (prefix, text) = (
-            format!("shardnote_gateway_{name} "),
-            self.get_page("/metrics").await.1,
-        );
-        text.lines()
-            .find_map(|line| line.strip_prefix(&prefix)?.parse().ok())
+        fetch_metric(self.address, name).await
     }
+}
+
+async fn fetch_page(address: SocketAddr, path: &str, headers: &str) -> (u16, String) {
+    let mut stream = TcpStream::connect(address).await.unwrap();
+    stream
+        .write_all(format!("GET {path} HTTP/1.0\r\n{headers}\r\n").as_bytes())
+        .await
+        .unwrap();
+    let mut response = String::new();
+    stream.read_to_string(&mut response).await.unwrap();
+    (
+        response[9..12].parse().unwrap(),
+        response.split_once("\r\n\r\n").unwrap().1.into(),
+    )
+}
+
+pub async fn fetch_metric(address: SocketAddr, name: &str) -> Option<f64> {
+    let (prefix, text) = (
+        format!("shardnote_gateway_{name} "),
+        fetch_page(address, "/metrics", "").await.1,
+    );
+    text.lines()
+        .find_map(|line| line.strip_prefix(&prefix)?.parse().ok())
 }
 
 impl Drop for RunningGateway {

@@ -3,12 +3,14 @@
 //! `cargo test --release --workspace --test gateway measure_ingest_rate -- --ignored --nocapture`
 
 use std::collections::BTreeMap;
-use std::net::Ipv4Addr;
+use std::net::{Ipv4Addr, SocketAddr};
 use std::process::Stdio;
 use std::time::Duration;
 
 use futures::StreamExt;
 use futures::future::join_all;
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
 use shardnote_api::proto::{self, Payload};
 use shardnote_api::{GatewayClient, Limits, MAX_REQUEST_BYTES, NETWORK_ID_HEADER};
 use shardnote_gateway::GatewayConfig;
@@ -27,9 +29,12 @@ const STEP_COUNT: usize = 200;
 const PAYMENTS_PER_BLOCK: usize = 32;
 
 const CONFIG_VARIABLE: &str = "SHARDNOTE_TEST_GATEWAY_CONFIG";
+/// Names another build of these tests, whose gateways are measured instead.
+const PROGRAM_VARIABLE: &str = "SHARDNOTE_TEST_GATEWAY_PROGRAM";
 
 /// A gateway in a process of its own, so that its memory and CPU time can be told apart.
 pub struct GatewayProcess {
+    pub address: SocketAddr,
     pub url: String,
     pub client: GatewayClient,
     child: Child,
@@ -53,13 +58,15 @@ impl GatewayProcess {
 
     /// Starts the process on `cores`, or on all if there are none.
     pub async fn spawn(network: &MockNetwork, mut config: GatewayConfig, cores: &[String]) -> Self {
-        config.listen_address = reserve_port().local_addr().unwrap();
-        let mut command = Command::new(std::env::current_exe().unwrap());
+        if config.listen_address.port() == 0 {
+            config.listen_address = reserve_port().local_addr().unwrap();
+        }
+        let program = (std::env::var_os(PROGRAM_VARIABLE))
+            .map_or_else(|| std::env::current_exe().unwrap(), Into::into);
+        let mut command = Command::new(&program);
         if !cores.is_empty() {
             command = Command::new("taskset");
-            command
-                .args(["-c", &cores.join(",")])
-                .arg(std::env::current_exe().unwrap());
+            command.args(["-c", &cores.join(",")]).arg(program);
         }
         let child = command
             .args(["run_gateway_process", "--ignored"])
@@ -71,7 +78,16 @@ impl GatewayProcess {
         let url = format!("http://{}", config.listen_address);
         let client = network.create_client(&url, &Default::default());
         wait_until(async || client.list_chain_tips().await.ok()).await;
-        Self { url, client, child }
+        Self {
+            address: config.listen_address,
+            url,
+            client,
+            child,
+        }
+    }
+
+    pub fn send_signal(&self, signal: Signal) {
+        kill(Pid::from_raw(self.child.id().unwrap() as i32), signal).unwrap();
     }
 
     fn read_proc_file(&self, name: &str) -> String {

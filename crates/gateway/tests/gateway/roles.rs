@@ -378,6 +378,36 @@ async fn a_seal_that_arrives_before_its_shard_blocks_recovers_no_tag_twice() {
     );
 }
 
+/// Otherwise a late feed causes queries, whose recoveries make it later still.
+#[tokio::test]
+async fn processes_that_missed_the_feed_make_ingest_recover_no_tag_twice() {
+    let mut split = SplitOperator::start().await;
+    for name in SYNC_NAMES {
+        split.processes.remove(name);
+    }
+    split.operators.network.run_epochs(3);
+    for name in SYNC_NAMES {
+        split.start_process(name).await;
+        split.wait_for_process(name).await;
+    }
+    let blocks = split.operators.network.ledger.chains[&SHARD_CHAIN]
+        .blocks
+        .iter();
+    let transactions = blocks.flat_map(|block| block.body.transactions());
+    let output_count: usize = transactions
+        .map(|transaction| transaction.effects.outputs.len())
+        .sum();
+    for name in &INGEST_NAMES[..2] {
+        let recovered_count = split.processes[name]
+            .get_metric("recovered_tags_total")
+            .await;
+        assert!(
+            recovered_count.unwrap() <= output_count as f64,
+            "name={name} recovered_count={recovered_count:?}"
+        );
+    }
+}
+
 #[tokio::test]
 async fn the_feed_is_only_for_the_own_operator() {
     let mut operators = OperatorNetwork::create(start_query_network()).await;

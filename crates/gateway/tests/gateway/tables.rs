@@ -43,11 +43,11 @@ async fn serves_pages_after_failed_writes_damage_and_restarts() {
         Geometry::STANDARD.page_size().div_ceil(EPOCH_BATCH_COUNT),
     );
     operators.wait_for_tables().await;
-    let failed_write_count = operators.gateways[3]
-        .as_ref()
-        .unwrap()
-        .get_metric("table_write_failures_total");
-    assert!(failed_write_count.await >= Some(1.0));
+    let gateway = operators.gateways[3].as_ref().unwrap();
+    wait_until(async || {
+        (gateway.get_metric("table_write_failures_total").await? >= 1.0).then_some(())
+    })
+    .await;
 
     let damaged_paths = [
         directories[0].join("notes-0.v2"),

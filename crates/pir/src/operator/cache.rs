@@ -136,6 +136,11 @@ impl TableCache {
         self.entries.weight()
     }
 
+    /// Tells whether the limit is large enough for several values of `byte_count` bytes.
+    pub fn has_room_for(&self, byte_count: usize) -> bool {
+        self.entries.capacity() / 16 >= byte_count as u64
+    }
+
     pub fn contains(&self, key: CacheKey) -> bool {
         self.entries.contains_key(&key)
     }

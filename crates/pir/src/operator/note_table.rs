@@ -163,7 +163,8 @@ pub(super) fn build_page(
         shard_output_counts: BTreeMap::new(),
     };
 
-    let (mut payloads, mut batches) = (Vec::new(), BTreeMap::new());
+    // A page has over 100 MB at the peak, and each copy of it costs page faults.
+    let (mut rows, mut batches) = (Vec::new(), BTreeMap::new());
     for (row_index, row) in (0..).zip(packer) {
         let row_leaves = &leaves[(row.first_position - first_position) as usize..];
         let row_batches = row_leaves.iter().filter_map(|leaf| leaf.batch.as_ref());
@@ -182,7 +183,10 @@ pub(super) fn build_page(
                 .keys
                 .extend(keys.iter().flatten().map(|&key| (key, row_index)));
         }
-        payloads.push(borsh::to_vec(&row).expect("writing to a Vec cannot fail"));
+        let row_end = rows.len() + NOTE_ROW_SIZE;
+        row.serialize(&mut rows)
+            .expect("writing to a Vec cannot fail");
+        rows.resize(row_end, 0);
     }
     let mut day_output_counts = BTreeMap::new();
     for batch in batches.values() {
@@ -190,7 +194,8 @@ pub(super) fn build_page(
             *day_output_counts.entry(day).or_default() += u64::from(batch.output_count);
         }
     }
-    let table = Table::new(&payloads, NOTE_ROW_SIZE, PathHasher::Full);
+    rows.shrink_to_fit();
+    let table = Table::from_rows(rows, NOTE_ROW_SIZE, PathHasher::Full);
     let last_leaf = leaves[leaves.len() - 1];
     let summary = PageSummary {
         info: PageInfo {

@@ -16,21 +16,26 @@ pub(super) struct Table {
 impl Table {
     /// Builds one row of at least `min_row_size` bytes from each payload.
     pub fn new(payloads: &[impl AsRef<[u8]>], min_row_size: usize, hasher: PathHasher) -> Self {
-        let (path_size, node_size) = (
-            hasher.get_path_size(payloads.len() as u64),
-            hasher.node_size(),
-        );
+        let path_size = hasher.get_path_size(payloads.len() as u64);
         let payload_sizes = payloads
             .iter()
             .map(|payload| payload.as_ref().len() + path_size);
         let row_size = (payload_sizes.fold(min_row_size, usize::max)).next_multiple_of(LINE_SIZE);
         let mut rows = vec![0; payloads.len() * row_size];
-        let mut offset = row_size - path_size;
-        let mut nodes = Vec::with_capacity(payloads.len());
         for (row, payload) in rows.chunks_mut(row_size).zip(payloads) {
             row[..payload.as_ref().len()].copy_from_slice(payload.as_ref());
-            nodes.push(hasher.hash_node(0, nodes.len(), &row[..offset]));
         }
+        Self::from_rows(rows, row_size, hasher)
+    }
+
+    /// Writes the path of each of `rows` to its end, which must be free.
+    pub fn from_rows(mut rows: Vec<u8>, row_size: usize, hasher: PathHasher) -> Self {
+        let (row_count, node_size) = (rows.len() / row_size, hasher.node_size());
+        let path_size = hasher.get_path_size(row_count as u64);
+        let mut offset = row_size - path_size;
+        let payloads = rows.chunks(row_size).enumerate();
+        let mut nodes =
+            Vec::from_iter(payloads.map(|(index, row)| hasher.hash_node(0, index, &row[..offset])));
         for level in 0..path_size / node_size {
             nodes.resize(nodes.len().next_multiple_of(2), Node::default());
             for (row_index, row) in rows.chunks_mut(row_size).enumerate() {
@@ -54,7 +59,7 @@ impl Table {
             offset += node_size;
         }
         let info = TableInfo {
-            row_count: payloads.len() as u32,
+            row_count: row_count as u32,
             row_size: row_size as u32,
             root: nodes.pop().unwrap_or_default(),
         };

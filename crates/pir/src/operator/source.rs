@@ -28,8 +28,12 @@ pub trait EpochSource: Send + Sync {
     /// Returns one or more epochs from `first_epoch`, without omitting one that has batches.
     fn read_epochs(&self, first_epoch: u64) -> Result<Vec<SealedEpoch>>;
 
-    /// Returns the payer ciphertext of each output of the block at `height` of `shard`.
-    fn read_payer_ciphertexts(&self, shard: ShardId, height: u64) -> Result<Vec<PayerCiphertext>>;
+    /// Returns the payer ciphertext of each output of the block at each of `heights` of `shard`.
+    fn read_payer_ciphertexts(
+        &self,
+        shard: ShardId,
+        heights: &[u64],
+    ) -> Result<Vec<Vec<PayerCiphertext>>>;
 }
 
 /// A leaf of the receipt tree after the work that does not depend on its page.
@@ -105,8 +109,8 @@ impl PreparedBatch {
             lookup_keys: match lookup_keys {
                 Some(keys) => keys.to_vec(),
                 None => outputs
-                    .par_iter()
-                    .map(CompactOutput::recover_lookup_key)
+                    .par_chunks(64)
+                    .flat_map_iter(CompactOutput::recover_lookup_keys)
                     .collect(),
             },
             outputs,

@@ -85,11 +85,14 @@ impl EpochSource for MemorySource {
     fn read_payer_ciphertexts(
         &self,
         shard: ShardId,
-        height: u64,
-    ) -> Result<Vec<PayerCiphertext>, TableError> {
-        (lock(&self.shard_blocks).get(&(shard, height)).cloned()).ok_or_else(|| {
-            TableError::Source(format!("shard={shard} has no block at height={height}"))
-        })
+        heights: &[u64],
+    ) -> Result<Vec<Vec<PayerCiphertext>>, TableError> {
+        let read_block = |&height| {
+            (lock(&self.shard_blocks).get(&(shard, height)).cloned()).ok_or_else(|| {
+                TableError::Source(format!("shard={shard} has no block at height={height}"))
+            })
+        };
+        heights.iter().map(read_block).collect()
     }
 }
 

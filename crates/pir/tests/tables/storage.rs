@@ -8,7 +8,7 @@ use std::{
 
 use shardnote_pir::{
     Capacity, Geometry, Method,
-    messages::QueryRequest,
+    messages::{QueryRequest, TableId},
     operator::{EpochSource, TableDirectory, TableError, Tables},
 };
 use shardnote_protocol::encoding::decode;
@@ -191,6 +191,21 @@ fn a_restart_resumes_after_the_stored_pages_and_removes_obsolete_files() {
 }
 
 #[test]
+fn new_pages_are_served_before_they_are_written() {
+    let ledger = StoredLedger::new();
+    let tables = ledger.start_tables(CACHE_BYTES);
+    ledger.fixture.ledger.operators.source.clear();
+    let jobs = (ledger.queries.iter())
+        .filter(|query| query.span.manifest.payer_shard.is_none())
+        .map(|query| query.clone().split().0);
+    assert!(tables.answer_jobs(jobs.collect()).iter().all(Result::is_ok));
+    assert!(!ledger.path().join("notes-0.v2").exists());
+    // Only the payer tables need the archive.
+    assert!(matches!(tables.scrub_page(0), Err(TableError::Source(_))));
+    assert!(ledger.path().join("notes-0.v2").exists());
+}
+
+#[test]
 fn tables_are_served_while_writes_fail_and_are_stored_afterward() {
     let ledger = StoredLedger::new();
     let tables = ledger.open_tables(1);
@@ -250,12 +265,13 @@ fn tables_that_a_query_reads_stay_within_the_limit_of_the_cache() {
 #[test]
 fn a_table_that_neither_its_file_nor_the_archive_provides_is_an_error() {
     let ledger = StoredLedger::new();
+    scrub_pages(&ledger.start_tables(CACHE_BYTES));
     let tables = ledger.start_tables(CACHE_BYTES);
     fs::remove_file(ledger.path().join("notes-0.v2")).unwrap();
     ledger.fixture.ledger.operators.source.clear();
-    assert!(matches!(
-        ledger.answer_queries(&tables)[0],
-        Err(TableError::Source(_))
-    ));
+    let mut queries = ledger.queries.iter();
+    let query = queries.find(|query| query.span.table == TableId::Pages);
+    let answers = tables.answer_jobs(vec![query.unwrap().clone().split().0]);
+    assert!(matches!(answers[0], Err(TableError::Source(_))));
     assert!(matches!(tables.scrub_page(0), Err(TableError::Source(_))));
 }

@@ -18,8 +18,9 @@ use crate::{
     records::messages::{RecordRequest, RecordUpdate, TableAnswer},
 };
 
-/// 6 s at the peak, which exceeds a wallet's failover.
-const MAX_TABLE_BYTE_COUNT: usize = 288 << 20;
+/// 16 s at the peak. A wallet may try several operators for 1.5 s each, and after that time it needs a
+/// complete sync, which costs more than its whole wait.
+const MAX_TABLE_BYTE_COUNT: usize = 768 << 20;
 const MAX_TABLE_COUNT: usize = 128;
 /// An entry gateway starts a stream only within the newest tables, this percentage of the limits. Its
 /// peers may be ahead of it.

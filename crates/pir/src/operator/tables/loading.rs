@@ -23,17 +23,16 @@ use crate::{
 const HEADER_SECTION: usize = 0;
 const ROWS_SECTION: usize = 1;
 const INDEX_SECTION: usize = 2;
+/// One read of payer ciphertexts has about this many.
+const MAX_READ_OUTPUT_COUNT: usize = 1 << 13;
 
 /// In these methods, `end` is the leaf count at which a complete page or a window ends.
 impl Tables {
     /// Verifies the files of the complete page at `page_index`, and of the tag tables that it
     /// closed. Writes those that are missing or damaged.
     pub fn scrub_page(&self, page_index: u64) -> Result<()> {
-        if !self
-            .files
-            .verify_file(FileName::Notes { page_index }, INDEX_SECTION + 1)
-        {
-            self.store_page(page_index)?;
+        if !(self.files).verify_file(FileName::Notes { page_index }, INDEX_SECTION + 1) {
+            self.write_page(page_index)?;
         }
         let closed_tables = self
             .read_state()
@@ -74,16 +73,42 @@ impl Tables {
             .read_section(FileName::Notes { page_index }, HEADER_SECTION)
     }
 
-    /// Builds a complete page. It takes cache space only if it cannot be written.
-    pub(super) fn store_page(&self, page_index: u64) -> Result<PageSummary> {
+    /// Builds a complete page for the cache, where the next syncs need it. Without room there, it
+    /// writes the page.
+    pub(super) fn complete_page(&self, page_index: u64) -> Result<PageSummary> {
         let end = (page_index + 1) * self.geometry.page_size();
-        let (table, index, is_stored) = self.build_page(end)?;
+        let (table, index) = self.build_page(end)?;
         let summary = index.summary.clone();
-        if !is_stored {
-            self.cache.insert(CacheKey::NoteTable { end }, table);
-            self.cache.insert(CacheKey::PageIndex { end }, index);
+        if !self.cache.has_room_for(table.rows.len()) && self.write_tables(end, &table, &index) {
+            return Ok(summary);
         }
+        self.cache.insert(CacheKey::NoteTable { end }, table);
+        self.cache.insert(CacheKey::PageIndex { end }, index);
         Ok(summary)
+    }
+
+    /// Writes a complete page from the cache, or else builds it again.
+    pub(super) fn write_page(&self, page_index: u64) -> Result<()> {
+        let end = (page_index + 1) * self.geometry.page_size();
+        let [table_key, index_key] = self.use_page_keys(end);
+        match self.cache.get(table_key).zip(self.cache.get(index_key)) {
+            Some((table, index)) => self.write_tables(end, &table, &index),
+            None => (self.build_page(end))
+                .map(|(table, index)| self.write_tables(end, &table, &index))?,
+        };
+        Ok(())
+    }
+
+    /// Returns whether the page is complete and was written.
+    fn write_tables(&self, end: u64, table: &Table, index: &PageIndex) -> bool {
+        let encode_sections = || {
+            vec![
+                encode_section(&index.summary),
+                encode_section(table),
+                encode_section(index),
+            ]
+        };
+        (self.get_notes_file(end)).is_some_and(|name| self.files.write_file(name, encode_sections))
     }
 
     /// Applies the cache's limit to the tables that readers have released.
@@ -99,7 +124,8 @@ impl Tables {
         let [table_key, index_key] = self.use_page_keys(end);
         self.cache.get_or_load(table_key, || {
             self.read_or_build(self.get_notes_file(end), ROWS_SECTION, || {
-                let (table, index, _) = self.build_page(end)?;
+                let (table, index) = self.build_page(end)?;
+                self.write_tables(end, &table, &index);
                 self.cache.insert(index_key, index);
                 Ok(table)
             })
@@ -110,7 +136,8 @@ impl Tables {
         let [table_key, index_key] = self.use_page_keys(end);
         self.cache.get_or_load(index_key, || {
             self.read_or_build(self.get_notes_file(end), INDEX_SECTION, || {
-                let (table, index, _) = self.build_page(end)?;
+                let (table, index) = self.build_page(end)?;
+                self.write_tables(end, &table, &index);
                 self.cache.insert(table_key, table);
                 Ok(index)
             })
@@ -119,6 +146,9 @@ impl Tables {
 
     /// Like [`Self::get_page_index`], but does not cache a stored index.
     fn read_page_index(&self, end: u64) -> Result<Arc<PageIndex>> {
+        if let Some(index) = self.cache.get(CacheKey::PageIndex { end }) {
+            return Ok(index);
+        }
         let stored_index = (self.get_notes_file(end))
             .and_then(|name| self.files.read_section(name, INDEX_SECTION));
         stored_index.map_or_else(|| self.get_page_index(end), |index| Ok(Arc::new(index)))
@@ -209,8 +239,7 @@ impl Tables {
         keys
     }
 
-    /// Builds a page, writes it if it is complete, and returns whether it was written.
-    fn build_page(&self, end: u64) -> Result<(Table, PageIndex, bool)> {
+    fn build_page(&self, end: u64) -> Result<(Table, PageIndex)> {
         let page_size = self.geometry.page_size();
         let start = (end - 1) / page_size * page_size;
         let epochs = self.collect_leaves(start, end)?;
@@ -220,18 +249,12 @@ impl Tables {
         let leaves: Vec<_> = leaves
             .filter_map(|(position, leaf)| (position >= start).then_some(leaf))
             .collect();
-        let (table, index) = build_page(self.geometry, &self.genesis.timing, start, &leaves);
-        let encode_sections = || {
-            vec![
-                encode_section(&index.summary),
-                encode_section(&table),
-                encode_section(&index),
-            ]
-        };
-        let is_stored = self
-            .get_notes_file(end)
-            .is_some_and(|name| self.files.write_file(name, encode_sections));
-        Ok((table, index, is_stored))
+        Ok(build_page(
+            self.geometry,
+            &self.genesis.timing,
+            start,
+            &leaves,
+        ))
     }
 
     /// Returns the first position and the leaves of each epoch with a leaf in `start..end`, which
@@ -293,11 +316,16 @@ impl Tables {
     /// Only shard blocks hold payer ciphertexts, so this needs the archive to have reached them.
     fn build_payer_table(&self, index: &PageIndex, shard: ShardId) -> Result<Table> {
         let mut records = Vec::new();
-        for batch in index.batches.iter().filter(|batch| batch.shard == shard) {
-            let mut ciphertexts = self.source.read_payer_ciphertexts(shard, batch.height)?;
-            // A captured shard can certify a block that differs from its batch.
-            ciphertexts.resize(batch.output_count.into(), [0; _]);
-            records.extend(ciphertexts);
+        let batches = Vec::from_iter(index.batches.iter().filter(|batch| batch.shard == shard));
+        let max_output_count = (batches.iter().map(|batch| batch.output_count)).fold(1, u16::max);
+        for batches in batches.chunks(MAX_READ_OUTPUT_COUNT.div_ceil(max_output_count.into())) {
+            let heights = Vec::from_iter(batches.iter().map(|batch| batch.height));
+            let blocks = self.source.read_payer_ciphertexts(shard, &heights)?;
+            for (batch, mut ciphertexts) in batches.iter().zip(blocks) {
+                // A captured shard can certify a block that differs from its batch.
+                ciphertexts.resize(batch.output_count.into(), [0; _]);
+                records.extend(ciphertexts);
+            }
         }
         let payloads: Vec<_> = records
             .chunks(PAYER_ROW_RECORD_COUNT)

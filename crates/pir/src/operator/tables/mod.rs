@@ -17,6 +17,9 @@ use super::{
 };
 use crate::geometry::Geometry;
 
+/// With more new pages than this, appending waits for the disk.
+const MAX_UNWRITTEN_PAGE_COUNT: u64 = 4;
+
 /// Counters and gauges of [`Tables`].
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct TableMetrics {
@@ -111,8 +114,10 @@ impl Tables {
         last_page.map_or(1, |summary| summary.last_epoch)
     }
 
-    /// Appends the epochs after those already appended or from [`Self::resume_epoch`], and stores
+    /// Appends the epochs after those already appended or from [`Self::resume_epoch`], and builds
     /// the pages that they complete. After an error, the next call completes these pages.
+    ///
+    /// The newest pages are left to [`Self::scrub_page`], so that no request waits for the disk.
     pub fn append_epochs(&self, mut epochs: Vec<SealedEpoch>) -> Result<()> {
         let mut state = self.write_state();
         epochs.retain(|epoch| {
@@ -134,9 +139,17 @@ impl Tables {
         let page_size = self.geometry.page_size();
         while self.page_count() < leaf_count / page_size {
             let page_index = self.page_count();
-            let summary = self.store_page(page_index)?;
+            let summary = self.complete_page(page_index)?;
             self.write_state().catalog.append_page(summary);
             self.evict_leaves_before(page_index);
+            if let Some(old_index) = page_index.checked_sub(MAX_UNWRITTEN_PAGE_COUNT)
+                && self.read_stored_summary(old_index).is_none()
+                && self.is_cached(CacheKey::NoteTable {
+                    end: (old_index + 1) * page_size,
+                })
+            {
+                self.write_page(old_index)?;
+            }
             // The page may have been a gap between intact files.
             self.load_stored_pages();
         }
