@@ -13,9 +13,11 @@ import type { Devnet } from "./devnet";
 
 export const PASSPHRASE = "correct horse";
 const ACTION_TIMEOUT_MS = 120_000;
-const CHROMIUM =
-  process.env.CHROMIUM ??
-  execSync("command -v chromium || command -v chromium-browser", { encoding: "utf8" }).trim();
+const CHROMIUM = process.env.CHROMIUM ?? findCommand("chromium", "chromium-browser");
+
+export function findCommand(...names: string[]): string {
+  return execSync(names.map((name) => `command -v ${name}`).join(" || "), { encoding: "utf8" }).trim();
+}
 
 /** It is about noon in the phones' zone, so that no test passes midnight. The zone is never UTC. */
 export const UTC_OFFSET_HOURS = 12 - new Date().getUTCHours() || 1;
@@ -64,14 +66,14 @@ export class Phone {
     return this.page.getByRole("listitem");
   }
 
-  async startBrowser(): Promise<void> {
-    const { flags = [], cpuList, startUrl = this.devnet.url } = this.options;
+  private async launchChromium(): Promise<BrowserContext> {
+    const { flags = [], cpuList } = this.options;
     const launcher = join(this.directory, "launch");
     if (cpuList)
       await writeFile(launcher, `#!/bin/sh\nexec taskset -c ${cpuList} "${CHROMIUM}" "$@"\n`, {
         mode: 0o700,
       });
-    this.context = await chromium.launchPersistentContext(join(this.directory, "profile"), {
+    return chromium.launchPersistentContext(join(this.directory, "profile"), {
       executablePath: cpuList ? launcher : CHROMIUM,
       args: [
         "--use-fake-device-for-media-stream",
@@ -85,6 +87,10 @@ export class Phone {
       locale: "en-US",
       timezoneId: TIME_ZONE,
     });
+  }
+
+  async startBrowser(): Promise<void> {
+    this.context = await this.launchChromium();
     this.context.setDefaultTimeout(ACTION_TIMEOUT_MS);
     this.context.on("weberror", (error) => this.problems.push(error.error().message));
     this.context.on("console", (message) => {
@@ -99,7 +105,7 @@ export class Phone {
       if (pathname.endsWith("/GetManifest")) this.entryGatewayUrl = origin;
     });
     this.page = this.context.pages()[0] as Page;
-    await this.page.goto(startUrl);
+    await this.page.goto(this.options.startUrl ?? this.devnet.url);
   }
 
   async tapControl(name: string | RegExp): Promise<void> {
@@ -175,6 +181,13 @@ export class Phone {
   /** Fails the first request of every later sync. */
   async blockSyncs(): Promise<void> {
     await this.context.route("**/GetManifest", (route) => route.abort());
+  }
+
+  /** Playwright makes the renderer keep a copy of every response. No public call turns that off. */
+  async stopInspectingRequests(): Promise<void> {
+    // biome-ignore lint/suspicious/noExplicitAny: these fields are private.
+    const { delegate } = (this.page as any)._connection.toImpl(this.page);
+    for (const session of delegate._networkManager._sessions.keys()) await session.send("Network.disable");
   }
 
   async listProcesses(type: string): Promise<number[]> {

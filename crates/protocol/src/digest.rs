@@ -37,6 +37,25 @@ impl Digest {
     }
 }
 
+/// Computes [`Digest::from_file_contents`] from consecutive chunks.
+#[derive(Clone, Default)]
+pub struct FileHasher(blake3::Hasher);
+
+impl FileHasher {
+    pub fn append_chunk(&mut self, chunk: &[u8]) {
+        self.0.update(chunk);
+    }
+
+    /// Returns the total length of the chunks.
+    pub fn byte_count(&self) -> u64 {
+        self.0.count()
+    }
+
+    pub fn compute_digest(&self) -> Digest {
+        Digest(self.0.finalize().into())
+    }
+}
+
 impl fmt::Display for Digest {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.write_str(&hex::encode(self.0))

@@ -72,17 +72,18 @@ pub trait Executor: MaybeSendSync {
 
 /// Proves transactions, and keeps the proving keys.
 pub trait Prover: MaybeSendSync {
-    /// Makes the key of `shape` available. Awaiting `download_key` fetches its file, and checks it
-    /// against the genesis. A prover that has the key drops the future. Calls for one shape await
-    /// one download at a time, and delay no other shape.
+    /// Makes the key of `shape` available. Awaiting `download_key` passes the rest of its file to
+    /// [`Prover::write_partial_key`], and checks the whole against the genesis. A prover that has the key
+    /// drops the future. Calls for one shape await one download at a time, and delay no other shape.
     fn load_key<'a>(
         &'a self,
         shape: Shape,
-        download_key: BoxFuture<'a, Result<Vec<u8>>>,
+        download_key: BoxFuture<'a, Result<()>>,
     ) -> BoxFuture<'a, Result<()>>;
 
-    /// Returns what [`Prover::write_partial_key`] has stored. By default nothing is kept.
-    fn read_partial_key(&self, _shape: Shape) -> BoxFuture<'_, Result<Vec<u8>>> {
+    /// Returns the next bytes from `offset` that [`Prover::write_partial_key`] has stored, or none at
+    /// their end. A download first reads them all, from the offset 0. By default nothing is kept.
+    fn read_partial_key(&self, _shape: Shape, _offset: u64) -> BoxFuture<'_, Result<Vec<u8>>> {
         Box::pin(async { Ok(Vec::new()) })
     }
 

@@ -6,7 +6,7 @@ use std::{
     io::{ErrorKind, Write},
     os::unix::fs::{FileExt, OpenOptionsExt},
     path::{Path, PathBuf},
-    sync::{Arc, Mutex, PoisonError},
+    sync::{Arc, Mutex, MutexGuard, PoisonError},
 };
 
 use rayon::ThreadPoolBuilder;
@@ -45,6 +45,8 @@ pub(crate) struct NativeProver {
     pub cache: ProvingKeyCache,
     /// The directories with key files. A downloaded key is written to the first.
     pub key_directories: [PathBuf; 2],
+    /// The bytes of each download in progress. Another process may change its partial file.
+    pub downloads: [Mutex<Vec<u8>>; Shape::ALL.len()],
 }
 
 impl NativeProver {
@@ -54,11 +56,15 @@ impl NativeProver {
         Arc::clone(slots.entry(digest).or_default())
     }
 
+    fn lock_download(&self, shape: Shape) -> MutexGuard<'_, Vec<u8>> {
+        (self.downloads[shape as usize].lock()).unwrap_or_else(PoisonError::into_inner)
+    }
+
     /// A file that does not match the genesis is skipped.
     async fn read_key(
         &self,
         shape: Shape,
-        download_key: BoxFuture<'_, Result<Vec<u8>>>,
+        download_key: BoxFuture<'_, Result<()>>,
     ) -> Result<Arc<ProvingKey>> {
         let digest = self.genesis.get_circuit_keys(shape).proving_key_digest;
         let (genesis, directories) = (Arc::clone(&self.genesis), self.key_directories.clone());
@@ -70,7 +76,9 @@ impl NativeProver {
         let key = match local_key.await {
             Some(key) => key,
             None => {
-                let (contents, directory) = (download_key.await?, self.key_directories[0].clone());
+                download_key.await?;
+                let contents = std::mem::take(&mut *self.lock_download(shape));
+                let directory = self.key_directories[0].clone();
                 let key = EXECUTOR.run_blocking(move || {
                     write_key_file(&directory, shape, &contents)?;
                     ProvingKey::from_bytes(shape, &contents, digest)
@@ -87,7 +95,7 @@ impl Prover for NativeProver {
     fn load_key<'a>(
         &'a self,
         shape: Shape,
-        download_key: BoxFuture<'a, Result<Vec<u8>>>,
+        download_key: BoxFuture<'a, Result<()>>,
     ) -> BoxFuture<'a, Result<()>> {
         Box::pin(async move {
             let (slot, read_key) = (self.get_slot(shape), || self.read_key(shape, download_key));
@@ -95,12 +103,19 @@ impl Prover for NativeProver {
         })
     }
 
-    fn read_partial_key(&self, shape: Shape) -> BoxFuture<'_, Result<Vec<u8>>> {
+    fn read_partial_key(&self, shape: Shape, offset: u64) -> BoxFuture<'_, Result<Vec<u8>>> {
         let path = get_partial_key_path(&self.key_directories[0], shape);
-        Box::pin(EXECUTOR.run_blocking(move || match fs::read(&path) {
+        let read_file = move || match fs::read(&path) {
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(Vec::new()),
             contents => contents.map_err(WalletError::from_path(&path)),
-        }))
+        };
+        Box::pin(async move {
+            if offset == 0 {
+                let contents = EXECUTOR.run_blocking(read_file).await?;
+                *self.lock_download(shape) = contents;
+            }
+            Ok(self.lock_download(shape)[offset as usize..].to_vec())
+        })
     }
 
     /// Processes that download at once write the same bytes to the same offsets.
@@ -110,6 +125,9 @@ impl Prover for NativeProver {
         offset: u64,
         chunk: Vec<u8>,
     ) -> BoxFuture<'_, Result<()>> {
+        let mut contents = self.lock_download(shape);
+        contents.truncate(offset as usize);
+        contents.extend(&chunk);
         let directory = self.key_directories[0].clone();
         Box::pin(EXECUTOR.run_blocking(move || {
             create_private_directory(&directory)?;

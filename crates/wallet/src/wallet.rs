@@ -230,6 +230,7 @@ impl Wallet {
                 let prover = NativeProver {
                     genesis: Arc::clone(context.genesis()),
                     cache: options.proving_keys,
+                    downloads: Default::default(),
                     key_directories: [
                         directory.join(KEY_DIRECTORY_NAME),
                         network_file.with_file_name(KEY_DIRECTORY_NAME),

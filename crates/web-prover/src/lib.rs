@@ -7,8 +7,8 @@ use std::{collections::BTreeMap, sync::Arc};
 use hex::FromHex;
 use js_sys::Uint8Array;
 use shardnote_proof::{
-    KeyError, ProvingKey,
-    segments::{MAX_SEGMENT_BYTES, ProofJob, Segment},
+    KeyError,
+    segments::{KeyFileReader, KeyOutline, MAX_SEGMENT_BYTES, ProofJob, Segment},
 };
 use shardnote_protocol::{digest::Digest, encoding::decode, transaction::Shape, witness::Witness};
 use wasm_bindgen::prelude::*;
@@ -18,8 +18,11 @@ use zeroize::Zeroizing;
 #[wasm_bindgen]
 #[derive(Default)]
 pub struct ProverWorker {
-    keys: BTreeMap<Shape, Arc<ProvingKey>>,
+    keys: BTreeMap<Shape, Arc<KeyOutline>>,
+    key_reader: KeyFileReader,
     job: Option<ProofJob>,
+    /// The points of the next segment.
+    point_bytes: Vec<u8>,
     segment: Option<Segment>,
 }
 
@@ -29,6 +32,10 @@ pub struct EncodedSegment {
     pub byte_count: usize,
     #[wasm_bindgen(js_name = windowCount)]
     pub window_count: usize,
+    #[wasm_bindgen(js_name = fileStart)]
+    pub file_start: usize,
+    #[wasm_bindgen(js_name = fileEnd)]
+    pub file_end: usize,
 }
 
 #[wasm_bindgen]
@@ -38,14 +45,20 @@ impl ProverWorker {
         Self::default()
     }
 
-    /// Returns false if `file` does not have the hexadecimal `digest`.
+    #[wasm_bindgen(js_name = appendKeyChunk)]
+    pub fn append_key_chunk(&mut self, chunk: &[u8]) {
+        self.key_reader.append_chunk(chunk);
+    }
+
+    /// Returns false if the chunks since the last call do not have the hexadecimal `digest`.
     #[wasm_bindgen(js_name = loadKey)]
-    pub fn load_key(&mut self, shape: &str, digest: &str, file: &[u8]) -> Result<bool, JsError> {
+    pub fn load_key(&mut self, shape: &str, digest: &str) -> Result<bool, JsError> {
         let shape = (Shape::ALL
             .into_iter()
             .find(|known| known.to_string() == shape))
         .ok_or_else(|| JsError::new(&format!("shape={shape} is unknown")))?;
-        match ProvingKey::from_bytes(shape, file, Digest(FromHex::from_hex(digest)?)) {
+        match std::mem::take(&mut self.key_reader).finish(shape, Digest(FromHex::from_hex(digest)?))
+        {
             Err(KeyError::DigestMismatch { .. }) => Ok(false),
             key => {
                 self.keys.insert(shape, Arc::new(key?));
@@ -79,6 +92,8 @@ impl ProverWorker {
         Some(EncodedSegment {
             byte_count: segment.bytes.len(),
             window_count: segment.window_count,
+            file_start: segment.file_range.start,
+            file_end: segment.file_range.end,
         })
     }
 
@@ -91,10 +106,22 @@ impl ProverWorker {
         Ok(job.finish(window_sums, &mut rand::rng())?.0.to_vec())
     }
 
+    /// Frees the segment, and prepares for `byte_count` bytes of the next one's points.
+    #[wasm_bindgen(js_name = startSegment)]
+    pub fn start_segment(&mut self, byte_count: usize) {
+        self.unload_segment();
+        self.point_bytes = Vec::with_capacity(byte_count);
+    }
+
+    #[wasm_bindgen(js_name = appendPointChunk)]
+    pub fn append_point_chunk(&mut self, chunk: &[u8]) {
+        self.point_bytes.extend_from_slice(chunk);
+    }
+
     #[wasm_bindgen(js_name = loadSegment)]
     pub fn load_segment(&mut self, bytes: &Uint8Array) -> Result<(), JsError> {
-        self.unload_segment();
-        let segment = Segment::from_bytes(Zeroizing::new(bytes.to_vec()));
+        let point_bytes = std::mem::take(&mut self.point_bytes);
+        let segment = Segment::new(Zeroizing::new(bytes.to_vec()), point_bytes);
         self.segment =
             Some(segment.ok_or_else(|| JsError::new("the segment has the wrong length"))?);
         Ok(())

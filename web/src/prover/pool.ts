@@ -7,8 +7,8 @@ export type RemoteWorker = Remote<WorkerApi>;
 export class WorkerPool {
   readonly primary: RemoteWorker;
   readonly secondaries: RemoteWorker[];
-  /** The digests of the keys that `primary` has loaded. */
-  readonly keyDigests = new Set<string>();
+  /** The key files that `primary` has checked, by digest. Workers read their points from them. */
+  readonly keyFiles = new Map<string, Blob>();
   /** Segments reuse these, because the garbage collector frees large buffers too late. */
   readonly freeBuffers: ArrayBuffer[] = [];
   /** Rejects if a worker's script fails, in which case its calls never settle. */

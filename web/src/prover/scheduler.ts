@@ -8,26 +8,29 @@ interface Segment {
   /** Resolves when the last worker that loads the segment has returned its buffer. */
   buffer: Promise<ArrayBuffer>;
   byteCount: number;
+  /** Its range of the key's file. */
+  points: Blob;
   windowCount: number;
   /** The results of the windows that have been assigned, in order. */
   sums: Promise<Uint8Array>[];
   workerCount: number;
 }
 
-/** `primary` has the key. It encodes all segments, and then sums windows as `secondaries` do. */
-export async function runProof(pool: WorkerPool, witness: Bytes): Promise<Uint8Array> {
+/** `primary` has checked `keyFile`. It encodes all segments, and then sums windows as `secondaries` do. */
+export async function runProof(pool: WorkerPool, keyFile: Blob, witness: Bytes): Promise<Uint8Array> {
   const { primary, secondaries, freeBuffers } = pool;
   const segments: Segment[] = [];
   const encodeSegment = async (): Promise<boolean> => {
     const freeBuffer = freeBuffers.pop();
-    const { buffer, ...counts } = await primary.encodeNextSegment(
+    const { buffer, fileStart, fileEnd, ...counts } = await primary.encodeNextSegment(
       freeBuffer && transfer(freeBuffer, [freeBuffer]),
     );
     if (counts.windowCount === 0) {
       freeBuffers.unshift(buffer);
       return false;
     }
-    segments.push({ ...counts, buffer: Promise.resolve(buffer), sums: [], workerCount: 0 });
+    const points = keyFile.slice(fileStart, fileEnd);
+    segments.push({ ...counts, points, buffer: Promise.resolve(buffer), sums: [], workerCount: 0 });
     return true;
   };
 
@@ -52,8 +55,8 @@ export async function runProof(pool: WorkerPool, witness: Bytes): Promise<Uint8A
 
 /** Returns the segment that has the most work left for an additional worker. */
 function selectSegment(segments: Segment[]): Segment | undefined {
-  const estimateWork = ({ byteCount, windowCount, sums, workerCount }: Segment): number =>
-    ((windowCount - sums.length) * byteCount) / (workerCount + 1);
+  const estimateWork = ({ points, windowCount, sums, workerCount }: Segment): number =>
+    ((windowCount - sums.length) * points.size) / (workerCount + 1);
   return segments
     .filter((segment) => segment.sums.length < segment.windowCount)
     .sort((left, right) => estimateWork(right) - estimateWork(left))[0];
@@ -61,6 +64,7 @@ function selectSegment(segments: Segment[]): Segment | undefined {
 
 async function sumWindows(worker: RemoteWorker, segment: Segment, freeBuffers: ArrayBuffer[]): Promise<void> {
   segment.workerCount += 1;
+  await worker.readPoints(segment.points);
   segment.buffer = segment.buffer.then((buffer) =>
     worker.loadSegment(transfer(buffer, [buffer]), segment.byteCount),
   );

@@ -157,7 +157,7 @@ function WatchedInvoice({ invoice, overview }: { invoice: Invoice; overview: Ove
         <p class="amount">{invoice.amount && formatAmount(invoice.amount)}</p>
         <bdi>{invoice.memo}</bdi>
       </div>
-      <ConnectionNotice progress={isWatched ? overview.blockTimeMs : undefined} />
+      <ConnectionNotice progress={isWatched ? walletState.value.changeCount : undefined} />
       <div class="stack" aria-live="polite">
         <InvoiceStatus invoice={invoice} />
       </div>

@@ -37,6 +37,7 @@ let wallet: WebWallet;
 let schedule: SyncSchedule | undefined;
 let watch: InvoiceWatch;
 let blockTimeMs: number | undefined;
+let changeCount = 0;
 let invoiceId: string | undefined;
 let historySize = HISTORY_PAGE_SIZE;
 let isUpdateScheduled = false;
@@ -45,7 +46,10 @@ let isKeyRequested = false;
 /** See `crates/web-wallet/src/host.rs`. */
 const host = {
   writeRecords: (records: Map<number, Uint8Array>) => writeRecords(records).catch(stopWallet),
-  reportChange: scheduleUpdate,
+  reportChange(): void {
+    changeCount += 1;
+    scheduleUpdate();
+  },
   reportOrderEnd: () => schedule?.requestSync(),
   reportSyncProgress: (syncFraction: number) => report({ syncFraction }),
   reportKeyProgress: (fraction: number) => report({ keyFraction: fraction < 1 ? fraction : undefined }),
@@ -72,7 +76,7 @@ async function publishState(): Promise<void> {
   ]);
   const isBlockNew = overview.blockTimeMs > (blockTimeMs ?? overview.blockTimeMs);
   blockTimeMs = overview.blockTimeMs;
-  report({ overview, invoice, ...(isBlockNew && { clockOffsetMs: blockTimeMs - Date.now() }) });
+  report({ overview, invoice, changeCount, ...(isBlockNew && { clockOffsetMs: blockTimeMs - Date.now() }) });
 }
 
 async function deriveKey(passphrase: string, header?: Uint8Array): Promise<Uint8Array> {

@@ -574,10 +574,10 @@ impl Prover for Host {
     fn load_key<'a>(
         &'a self,
         shape: Shape,
-        download_key: BoxFuture<'a, Result<Vec<u8>>>,
+        download_key: BoxFuture<'a, Result<()>>,
     ) -> BoxFuture<'a, Result<()>> {
         if self.0.downloaded_shape.get() == Some(&shape) {
-            return Box::pin(async { download_key.await.map(drop) });
+            return download_key;
         }
         let download_time = self.0.key_download_time.lock().unwrap().take();
         Box::pin(async move {

@@ -74,11 +74,7 @@ impl ProverContext {
 }
 
 impl Prover for SimulatedProver {
-    fn load_key<'a>(
-        &'a self,
-        _: Shape,
-        _: BoxFuture<'a, Result<Vec<u8>>>,
-    ) -> BoxFuture<'a, Result<()>> {
+    fn load_key<'a>(&'a self, _: Shape, _: BoxFuture<'a, Result<()>>) -> BoxFuture<'a, Result<()>> {
         Box::pin(async { Ok(()) })
     }
 

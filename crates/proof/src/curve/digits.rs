@@ -33,6 +33,10 @@ impl ScalarDigits {
         Self(limbs)
     }
 
+    pub(crate) fn is_zero(&self) -> bool {
+        self.0 == [0; 5]
+    }
+
     pub(crate) fn to_bytes(self) -> [u8; Self::BYTE_COUNT] {
         let mut bytes = [0; _];
         for (bytes, limb) in bytes.as_chunks_mut().0.iter_mut().zip(self.0) {

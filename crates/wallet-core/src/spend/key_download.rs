@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use shardnote_api::{ApiError, MAX_FILE_CHUNK_BYTES};
-use shardnote_protocol::{digest::Digest, transaction::Shape};
+use shardnote_protocol::{digest::FileHasher, transaction::Shape};
 
 use super::{Payer, PaymentEvent, PaymentOptions};
 use crate::{
@@ -29,19 +29,20 @@ struct KeyDownload<'a> {
 
 /// The start of a key file.
 struct PartialKey {
-    contents: Vec<u8>,
+    /// The prover has the bytes, so that a browser need not keep them in memory.
+    hasher: FileHasher,
     /// The gateway of the first chunk, unless an earlier call stored that.
     first_source: Option<Arc<Gateway>>,
     /// When this call last received a chunk.
     received_at: Option<Duration>,
 }
 
-/// Returns the key file of `shape`, checked against the genesis.
+/// Completes the prover's partial key file of `shape`, and checks it against the genesis.
 pub(super) async fn download_proving_key(
     payer: &Payer,
     shape: Shape,
     options: &PaymentOptions,
-) -> Result<Vec<u8>> {
+) -> Result<()> {
     let download = KeyDownload {
         payer,
         shape,
@@ -51,14 +52,12 @@ pub(super) async fn download_proving_key(
     let (mut gateways, mut failures) = (payer.context.gateways.list_by_preference(), Vec::new());
     while !gateways.is_empty() {
         let PartialKey {
-            contents,
+            hasher,
             first_source,
             ..
         } = download.fetch_file(&gateways).await?;
-        let hashing = move || (Digest::from_file_contents(&contents), contents);
-        let (digest, contents) = payer.context.executor.run_blocking(hashing).await;
-        if digest == expected_digest {
-            return Ok(contents);
+        if hasher.compute_digest() == expected_digest {
+            return Ok(());
         }
         // Any source may have sent the wrong bytes. Removing one in each round finds a correct one.
         payer.prover.write_partial_key(shape, 0, Vec::new()).await?;
@@ -73,11 +72,24 @@ pub(super) async fn download_proving_key(
 }
 
 impl KeyDownload<'_> {
+    async fn hash_stored_chunks(&self) -> Result<FileHasher> {
+        let (prover, mut hasher) = (&self.payer.prover, FileHasher::default());
+        loop {
+            let chunk = prover
+                .read_partial_key(self.shape, hasher.byte_count())
+                .await?;
+            if chunk.is_empty() {
+                return Ok(hasher);
+            }
+            hasher.append_chunk(&chunk);
+        }
+    }
+
     /// Once a chunk has arrived, failures of all `gateways` are retried until a timeout passes without another.
     async fn fetch_file(&self, gateways: &[Arc<Gateway>]) -> Result<PartialKey> {
         let (context, clock) = (&self.payer.context, &self.payer.context.clock);
         let partial_key = futures::lock::Mutex::new(PartialKey {
-            contents: self.payer.prover.read_partial_key(self.shape).await?,
+            hasher: self.hash_stored_chunks().await?,
             first_source: None,
             received_at: None,
         });
@@ -111,7 +123,7 @@ impl KeyDownload<'_> {
         let (mut chunk_size, mut min_duration) = (MIN_CHUNK_BYTES, Duration::MAX);
         let (mut other_byte_count, mut shared_until) = (0, Duration::ZERO);
         loop {
-            let (offset, started_at) = (key.contents.len() as u64, clock.monotonic_time());
+            let (offset, started_at) = (key.hasher.byte_count(), clock.monotonic_time());
             let client = &gateway.download_client;
             let request = || client.get_proving_key_chunk(self.shape, offset, chunk_size);
             let chunk = gateway.retry_while_overloaded(request).await?;
@@ -129,16 +141,16 @@ impl KeyDownload<'_> {
             (self.payer.prover)
                 .write_partial_key(self.shape, offset, chunk.data.to_vec())
                 .await?;
-            key.contents.extend_from_slice(&chunk.data);
+            key.hasher.append_chunk(&chunk.data);
             key.received_at = Some(clock.monotonic_time());
             if offset == 0 {
                 key.first_source = Some(Arc::clone(&gateway));
             }
             self.options.report_event(PaymentEvent::DownloadingKey {
-                byte_count: key.contents.len() as u64,
+                byte_count: key.hasher.byte_count(),
                 total_byte_count: chunk.file_size,
             });
-            if key.contents.len() as u64 >= chunk.file_size {
+            if key.hasher.byte_count() >= chunk.file_size {
                 return Ok(());
             }
         }

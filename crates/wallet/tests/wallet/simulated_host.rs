@@ -171,11 +171,7 @@ impl Executor for SimulatedHost {
 }
 
 impl Prover for SimulatedHost {
-    fn load_key<'a>(
-        &'a self,
-        _: Shape,
-        _: BoxFuture<'a, Result<Vec<u8>>>,
-    ) -> BoxFuture<'a, Result<()>> {
+    fn load_key<'a>(&'a self, _: Shape, _: BoxFuture<'a, Result<()>>) -> BoxFuture<'a, Result<()>> {
         let deadline = self.lock_state().key_download_end;
         Box::pin(async move {
             self.sleep(deadline.saturating_sub(self.monotonic_time()))
