@@ -1,6 +1,7 @@
 import { setTimeout as sleep } from "node:timers/promises";
 import { expect } from "@playwright/test";
 import { test } from "./fixtures";
+import { checkScreen } from "./layout";
 
 /** Longer than every timeout of a gateway, and than the lifetime of an early proof. */
 const FREEZE_EPOCH_COUNT = 11;
@@ -18,6 +19,7 @@ test("a lost connection is shown with a retry, and the payment is then made once
   await test.step("offline before the confirmation", async () => {
     await member.context.setOffline(true);
     await expect(notice).toContainText("You are offline.");
+    await checkScreen(member.page, "offline");
     await member.page.goto(link);
     await member.expectAlert("The network cannot be reached.");
     await member.context.setOffline(false);

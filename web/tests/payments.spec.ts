@@ -1,6 +1,7 @@
 import { setTimeout as sleep } from "node:timers/promises";
 import { expect } from "@playwright/test";
 import { test } from "./fixtures";
+import { checkScreen } from "./layout";
 
 const REFUND_TIMEOUT_EPOCH_COUNT = 10;
 const MARKUP_MEMO = "=1+1 <b>面条</b>";
@@ -53,6 +54,8 @@ for (const isOperatorDown of [false, true]) {
 
     await vendor.scanScreen(member);
     await vendor.expectHeading("Paid to you");
+    if (!isOperatorDown)
+      await Promise.all([checkScreen(member.page, "proof"), checkScreen(vendor.page, "checked")]);
     await expect(vendor.page.getByRole("definition").first()).toHaveText(MARKUP_MEMO);
     const proofLink = await member.copySharedText("Share the proof");
     await member.page.goto(proofLink);

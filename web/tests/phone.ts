@@ -150,6 +150,13 @@ export class Phone {
       expect(attemptIndex).toBeLessThan(40);
       await this.tapControl("Back");
     }
+    await this.confirmWords();
+    await this.choosePassphrase();
+  }
+
+  /** Writes down the words on the screen, and passes their check. */
+  async confirmWords(): Promise<void> {
+    await this.expectHeading("Your recovery words");
     this.words = await this.page.getByRole("listitem").allInnerTexts();
     await this.tapControl("I have written them down");
     await this.expectHeading("Check your words");
@@ -158,7 +165,6 @@ export class Phone {
       Object.fromEntries(labels.map((label) => [label, this.words[Number(label.split(" ")[1]) - 1] ?? ""])),
       "Continue",
     );
-    await this.choosePassphrase();
   }
 
   async createFundedWallet(amount: string, shard?: number): Promise<void> {

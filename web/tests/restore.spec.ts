@@ -1,5 +1,6 @@
 import { expect } from "@playwright/test";
 import { test } from "./fixtures";
+import { checkScreen } from "./layout";
 import { type Phone, TIME_ZONE, UTC_OFFSET_HOURS } from "./phone";
 
 async function readPayerCode(phone: Phone, name: string): Promise<string> {
@@ -25,6 +26,7 @@ test("the words bring back names, wage codes and sales, and the export adds up i
 
   await test.step("a payment backs up a name for free", async () => {
     await expect(member.page.getByText("1 payer's name")).toBeVisible();
+    await checkScreen(member.page, "unsaved-names");
     await member.payEmployer("10", "10.01");
     await member.showHome();
     await expect(member.page.getByText("payer's name")).toBeHidden();

@@ -1,5 +1,6 @@
 import { expect } from "@playwright/test";
 import { test } from "./fixtures";
+import { checkScreen } from "./layout";
 
 test("a vendor finds an unpaid invoice again, sees it expire, and is told of a second payment", async ({
   devnet,
@@ -39,9 +40,11 @@ test("a vendor finds an unpaid invoice again, sees it expire, and is told of a s
     decodeURIComponent(link.split("/pay/")[1] ?? ""),
   );
   await vendor.expectHeading("Paid 2 times");
+  await checkScreen(vendor.page, "paid-twice");
   await vendor.tapControl("Next sale");
   await expect(vendor.history).toHaveText([/Bun/]);
   await vendor.expectAlert("Someone paid 5.00 to a request that was already paid.");
+  await checkScreen(vendor.page, "sell-with-notices");
   await vendor.tapControl("Show the payment");
   await vendor.expectHeading("Paid again");
   await vendor.showHome();

@@ -61,33 +61,35 @@ impl Database {
     /// Returns once every earlier commit is durable. The future must not be dropped.
     pub async fn flush_commits(&self) {
         let mut copy = self.copy.lock().await;
-        let records = Map::new();
-        {
-            let mut connection = self.storage.lock_connection();
-            let change_count = connection.total_changes();
-            if copy.change_count.replace(change_count) == Some(change_count) {
-                return;
-            }
-            let image = connection
-                .serialize(MAIN_DB)
-                .expect("the memory holds a copy of the database");
-            for (index, record) in copy.vault.update_image(&image) {
-                records.set(&index.into(), &Uint8Array::from(record.as_slice()));
-            }
-        }
+        let records = self.encrypt_changes(&mut copy);
         if records.size() > 0 {
             self.host.write_records(records).await;
             self.host.report_change();
         }
     }
 
-    /// Encrypts every record under `key`, in one transaction.
-    pub async fn replace_key(&self, key: VaultKey) {
-        *self.copy.lock().await = DurableCopy {
+    /// Encrypts every record under `key`, and writes them through `writer` in one call.
+    pub async fn replace_key(&self, key: VaultKey, writer: &Host) {
+        let mut copy = self.copy.lock().await;
+        *copy = DurableCopy {
             vault: Vault::new(key),
             change_count: None,
         };
-        self.flush_commits().await;
+        writer.write_records(self.encrypt_changes(&mut copy)).await;
+    }
+
+    /// Returns the records that `copy` lacks, by index.
+    fn encrypt_changes(&self, copy: &mut DurableCopy) -> Map {
+        let (records, mut connection) = (Map::new(), self.storage.lock_connection());
+        let change_count = connection.total_changes();
+        if copy.change_count.replace(change_count) != Some(change_count) {
+            let image =
+                (connection.serialize(MAIN_DB)).expect("the memory holds a copy of the database");
+            for (index, record) in copy.vault.update_image(&image) {
+                records.set(&index.into(), &Uint8Array::from(record.as_slice()));
+            }
+        }
+        records
     }
 }
 

@@ -160,6 +160,32 @@ export const english = {
     "This deletes the wallet from this phone. Your recovery words bring back your money and history, with a new passphrase. Without them, the money is lost for good.",
   removeConfirmation: "I have my 24 recovery words",
 
+  moveLink: "My phone or words were stolen",
+  moveTitle: "Move to new words",
+  moveHelp: [
+    "Someone who has your old phone or your recovery words may be able to spend your money. Move it to new words now.",
+    "Afterwards, give each employer a new code. Until then, this phone forwards their payments whenever the wallet is open, unless the thief is faster.",
+    "Your past payments stay with the old words. To keep a copy, export your history first.",
+  ],
+  showNewWords: "Show my new words",
+  formatMoveConfirmation: (fee: string) =>
+    `This balance moves to the new words, less a few fees of ${fee} each. The old wallet then makes no other payment from this phone.`,
+  moveButton: "Move my money",
+  oldWallet: "Your old wallet",
+  moving: "Moving",
+  movingHelp: "Keep the wallet open. If you close it, the move continues when you open it again.",
+  formatMoved: (amount: string) => `Moved ${amount}`,
+  movedHelp: "Only your new words can spend it. This phone also forwards later payments to your old codes.",
+  moveUnfinished: "Not finished",
+  moveUnfinishedHelp: "Your old wallet may still hold money. This phone keeps trying to move it.",
+  oldPayers: "Payers who need a new code",
+  oldPayersHelp: "The thief can spend what they pay to your old codes. Give each one the new code yourself.",
+  needsNewCode: "Needs a new code",
+  hasNewCode: "New code created",
+  formatWaitingPayers: (count: number): string =>
+    count === 1 ? "1 payer still needs a new code." : `${count} payers still need a new code.`,
+  removeMovedHelp: "This phone will stop forwarding payments to your old codes.",
+
   unexpectedError: "Something went wrong. Try again.",
   technicalDetails: "Technical details",
   /** By error code. `#` stands for the error's number. */
@@ -174,6 +200,7 @@ export const english = {
     gateways_failed: "The network cannot be reached. Check your connection and try again.",
     history_conflict:
       "The network has undone blocks that this wallet had seen, so its payments and balance may be wrong. Remove the wallet from this device, and restore it with your recovery words.",
+    inherited_id: "Your old wallet has already paid this request.",
     insufficient_private_funds: "Your balance does not cover the amount and the fee.",
     invalid_amount: "Enter an amount such as 1250.50, with at most 2 decimals and no thousands separator.",
     invalid_disclosure: "This proof is false. The ledger does not confirm it.",
@@ -197,8 +224,11 @@ export const english = {
       "The text is too long. It can have # Latin letters, or a third as many Chinese characters.",
     too_few_operators: "This network has too few operators for phone wallets. Contact your cooperative.",
     unknown_word: "Word # is not a recovery word. Check its spelling.",
+    transaction_unsaved: "The network did not accept the payment in time. Try again.",
     unknown_request: "This request was not made on this phone.",
     unsupported_schema: "A newer version has opened this wallet. Close all its tabs, and open it again.",
+    wallet_moved:
+      "This wallet has moved to new recovery words, and makes no more payments. Restore the new words.",
     word_count: "There must be 24 words, and you entered #.",
     word_mismatch: "Word # does not match. Go back and check your paper.",
     wrong_network: "This code belongs to another cooperative's network.",

@@ -15,8 +15,9 @@ function getSelector(uri: string): string {
   return uri.slice(-6);
 }
 
-async function addPayer(getField: (name: string) => string): Promise<void> {
-  pushRoute("payer", getSelector(await wallet.addPayer(getField("name"))));
+/** Shows the code of the payer `name`, which is new unless the wallet has one. */
+export async function showNewCode(name: string): Promise<void> {
+  pushRoute("payer", getSelector(await wallet.addPayer(name)));
 }
 
 export function Payers({ overview }: { overview: Overview }) {
@@ -36,7 +37,7 @@ export function Payers({ overview }: { overview: Overview }) {
         ))}
       </ul>
       <UnsavedNamesNotice overview={overview} />
-      <Form submitLabel={text.createCode} onSubmit={addPayer}>
+      <Form submitLabel={text.createCode} onSubmit={(getField) => showNewCode(getField("name"))}>
         <Field label={text.payerName} name="name" autocapitalize="words" />
       </Form>
     </Screen>

@@ -11,7 +11,7 @@ export class SyncSchedule {
   private wakeSignal = Promise.withResolvers<void>();
 
   constructor(
-    private readonly wallet: WebWallet,
+    private readonly getWallet: () => WebWallet,
     private readonly report: (state: WalletState) => void,
     private readonly onSynced: () => void,
   ) {}
@@ -30,7 +30,7 @@ export class SyncSchedule {
       this.wakeSignal = Promise.withResolvers();
       const isSynced = this.isVisible && (await this.runSync());
       const epochCount = isSynced ? SYNC_INTERVAL_EPOCH_COUNT : RETRY_EPOCH_COUNT;
-      const timer = setTimeout(this.wakeSignal.resolve, epochCount * this.wallet.epochMs);
+      const timer = setTimeout(this.wakeSignal.resolve, epochCount * this.getWallet().epochMs);
       await this.wakeSignal.promise;
       clearTimeout(timer);
     }
@@ -40,7 +40,7 @@ export class SyncSchedule {
   private async runSync(): Promise<boolean> {
     this.report({ isSyncing: true });
     try {
-      const isStale = await this.wallet.sync();
+      const isStale = await this.getWallet().sync();
       this.report({ isSyncing: false, connection: isStale ? "stale" : "current", syncFailure: undefined });
       this.onSynced();
       return !isStale;

@@ -9,9 +9,10 @@ import initializeModule, {
 } from "../../generated/shardnote_web_wallet.js";
 import moduleUrl from "../../generated/shardnote_web_wallet_bg.wasm?url";
 import { Prover } from "../prover";
+import { Forwarder } from "./forwarding";
 import { InvoiceWatch } from "./invoice-watch";
 import type { KeyWorker } from "./key-worker";
-import { claimRecords, OWNER_CHANNEL_NAME, readHeader, writeRecords } from "./records";
+import { claimRecords, deleteGeneration, OWNER_CHANNEL_NAME, readHeader, writeRecords } from "./records";
 import { SyncSchedule } from "./sync-schedule";
 import {
   type CheckedPayment,
@@ -31,9 +32,13 @@ const HISTORY_PAGE_SIZE = 100;
 const ownerChannel = new BroadcastChannel(OWNER_CHANNEL_NAME);
 const compiledModule = WebAssembly.compileStreaming(fetch(moduleUrl));
 const initialization = initializeModule({ module_or_path: compiledModule });
+const prover = new Prover();
 let report: (state: WalletState) => void;
 let draft: WalletDraft;
 let wallet: WebWallet;
+/** The wallets that the member has moved from, oldest first. The index of each is its generation. */
+let oldWallets: WebWallet[] = [];
+let forwarder: Forwarder;
 let schedule: SyncSchedule | undefined;
 let watch: InvoiceWatch;
 let blockTimeMs: number | undefined;
@@ -44,16 +49,20 @@ let isUpdateScheduled = false;
 let isKeyRequested = false;
 
 /** See `crates/web-wallet/src/host.rs`. */
-const host = {
-  writeRecords: (records: Map<number, Uint8Array>) => writeRecords(records).catch(stopWallet),
-  reportChange(): void {
-    changeCount += 1;
-    scheduleUpdate();
-  },
-  reportOrderEnd: () => schedule?.requestSync(),
-  reportSyncProgress: (syncFraction: number) => report({ syncFraction }),
-  reportKeyProgress: (fraction: number) => report({ keyFraction: fraction < 1 ? fraction : undefined }),
-};
+function createHost(generation: number) {
+  const isOpen = () => generation === oldWallets.length;
+  return {
+    writeRecords: (records: Map<number, Uint8Array>) => writeRecords([generation, records]).catch(stopWallet),
+    reportChange(): void {
+      if (!isOpen()) return;
+      changeCount += 1;
+      scheduleUpdate();
+    },
+    reportOrderEnd: () => schedule?.requestSync(),
+    reportSyncProgress: (syncFraction: number) => isOpen() && report({ syncFraction }),
+    reportKeyProgress: (fraction: number) => report({ keyFraction: fraction < 1 ? fraction : undefined }),
+  };
+}
 
 function stopWallet(error: unknown): Promise<never> {
   report({ fatalFailure: convertToFailure(error) });
@@ -101,15 +110,57 @@ function preloadProvingKey(): void {
   });
 }
 
-async function startWallet(openedWallet: WebWallet): Promise<void> {
-  wallet = openedWallet;
+function forwardMoney(): void {
+  void forwarder.forwardMoney(oldWallets, wallet);
+}
+
+async function handleSync(): Promise<void> {
+  preloadProvingKey();
+  forwardMoney();
+  report({ hasMoved: await wallet.hasMoved() });
+}
+
+/** Makes the last of `wallets` the one that the page shows. */
+async function selectWallet(wallets: WebWallet[]): Promise<void> {
+  [oldWallets, wallet] = [wallets.slice(0, -1), wallets.at(-1) as WebWallet];
+  [watch, invoiceId] = [new InvoiceWatch(wallet), undefined];
+  const ownForwarder = new Forwarder(
+    (move) => forwarder === ownForwarder && report({ move }),
+    () => schedule?.requestSync(),
+  );
+  forwarder = ownForwarder;
+  forwardMoney();
+  report({ hasMoved: await wallet.hasMoved() });
+  await publishState();
+}
+
+async function startWallet(wallets: WebWallet[]): Promise<void> {
   ownerChannel.postMessage(null);
   ownerChannel.onmessage = () => stopWallet({ code: "other_tab" });
-  schedule = new SyncSchedule(wallet, (state) => report(state), preloadProvingKey);
-  watch = new InvoiceWatch(wallet);
-  await publishState();
+  await selectWallet(wallets);
+  schedule = new SyncSchedule(
+    () => wallet,
+    (state) => report(state),
+    () => void handleSync().catch(stopWallet),
+  );
   preloadProvingKey();
   void schedule.runForever();
+}
+
+async function openWallets(key: Uint8Array, networkText?: string): Promise<WebWallet[]> {
+  const wallets: WebWallet[] = [];
+  for (const [generation, records] of (await claimRecords()).entries()) {
+    if (records.length === 0) throw { code: "corrupt" } satisfies Failure;
+    wallets.push(await WebWallet.open(createHost(generation), prover, key, records, networkText));
+  }
+  const [newest, previous] = wallets.toReversed();
+  if (!newest) throw { code: "corrupt" } satisfies Failure;
+  // The page was closed before its move had started, so the newest wallet is empty.
+  if (previous && !(await previous.isSuccessor(newest))) {
+    wallets.pop();
+    await deleteGeneration(wallets.length);
+  }
+  return wallets;
 }
 
 const api = {
@@ -128,16 +179,14 @@ const api = {
   async storeWallet(passphrase: string): Promise<void> {
     const key = await deriveKey(passphrase);
     if ((await claimRecords()).length > 0) return stopWallet({ code: "other_tab" });
-    await startWallet(await draft.store(host, new Prover(), key));
+    await startWallet([await draft.store(createHost(0), prover, key)]);
     draft.free();
   },
 
   async unlockWallet(passphrase: string, networkText?: string): Promise<void> {
     await initialization;
     const key = await deriveKey(passphrase, await readHeader());
-    const records = await claimRecords();
-    if (records.length === 0) throw { code: "corrupt" } satisfies Failure;
-    const opening = WebWallet.open(host, new Prover(), key, records, networkText);
+    const opening = openWallets(key, networkText);
     await startWallet(
       await opening.catch((error) =>
         error?.code === "history_conflict" ? stopWallet(error) : Promise.reject(error),
@@ -147,8 +196,37 @@ const api = {
 
   async changePassphrase(oldPassphrase: string, newPassphrase: string): Promise<void> {
     await deriveKey(oldPassphrase, await readHeader());
-    await wallet.replaceVaultKey(await deriveKey(newPassphrase));
+    const [key, wallets] = [await deriveKey(newPassphrase), [...oldWallets, wallet]];
+    // All generations change in one transaction.
+    const writes: Parameters<typeof writeRecords> = [];
+    const { promise, resolve } = Promise.withResolvers<void>();
+    const createWriter = (generation: number) => ({
+      writeRecords(records: Map<number, Uint8Array>): Promise<void> {
+        if (writes.push([generation, records]) === wallets.length)
+          resolve(writeRecords(...writes).catch(stopWallet));
+        return promise;
+      },
+    });
+    await Promise.all(wallets.map((each, generation) => each.replaceVaultKey(key, createWriter(generation))));
   },
+
+  /** Stores the prepared wallet, makes it the open one, and starts to forward the money of all earlier ones. */
+  async moveWallet(passphrase: string): Promise<void> {
+    const [key, wallets, phrase] = [
+      await deriveKey(passphrase, await readHeader()),
+      [...oldWallets, wallet],
+      draft.phrase ?? "",
+    ];
+    const successor = await draft.store(createHost(wallets.length), prover, key);
+    // The first call decides whether the move exists after a crash.
+    for (const oldWallet of wallets.toReversed())
+      await oldWallet.startMove(successor, phrase).catch(stopWallet);
+    draft.free();
+    await selectWallet([...wallets, successor]);
+  },
+
+  forwardMoney,
+  listOldPayers: async (): Promise<Payer[]> => (await oldWallets.at(-1)?.listPayers()) ?? [],
 
   /** Includes the invoice `id` in every later state. */
   async selectInvoice(id: string): Promise<void> {
