@@ -56,18 +56,18 @@ impl Context {
         call: impl Future<Output = Result<T>>,
     ) -> Result<T> {
         let (mut call, interval) = (pin!(call), self.get_epoch_duration(1));
-        let mut byte_count = self.gateways.count_received_bytes();
+        let mut activity = self.gateways.measure_activity();
         let mut received_at = self.clock.monotonic_time();
         loop {
             if let Some(result) = self.clock.run_with_timeout(interval, &mut call).await {
                 return result;
             }
-            let (now, new_count) = (
+            let (now, new_activity) = (
                 self.clock.monotonic_time(),
-                self.gateways.count_received_bytes(),
+                self.gateways.measure_activity(),
             );
-            if new_count != byte_count {
-                (byte_count, received_at) = (new_count, now);
+            if new_activity != activity {
+                (activity, received_at) = (new_activity, now);
             } else if now > deadline.max(received_at + SILENCE_TIMEOUT) {
                 let failures = (self.gateways.list_by_preference().iter())
                     .map(|gateway| gateway.record_fault(GatewayFault::Timeout(SILENCE_TIMEOUT)))

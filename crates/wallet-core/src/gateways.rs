@@ -3,7 +3,10 @@
 use std::{
     collections::HashSet,
     pin::pin,
-    sync::{Arc, Mutex},
+    sync::{
+        Arc, Mutex,
+        atomic::{AtomicU64, Ordering},
+    },
     time::Duration,
 };
 
@@ -32,6 +35,7 @@ pub struct Gateway {
     clock: Arc<dyn Clock>,
     backoff: Duration,
     failed_at: Mutex<Option<Duration>>,
+    stream_message_count: AtomicU64,
 }
 
 /// At least one gateway. Clones share the connections and the failure times.
@@ -78,6 +82,11 @@ impl Gateway {
             url: self.url.clone(),
             fault,
         }
+    }
+
+    /// Records a message of a stream that shows that the gateway is not silent.
+    pub fn record_stream_message(&self) {
+        self.stream_message_count.fetch_add(1, Ordering::Relaxed);
     }
 
     /// Awaits `request` for at most `timeout`.
@@ -156,6 +165,7 @@ impl Gateways {
                 clock: Arc::clone(&platform.clock),
                 backoff: Duration::from_millis(genesis.timing.epoch_ms * BACKOFF_EPOCH_COUNT),
                 failed_at: Mutex::default(),
+                stream_message_count: AtomicU64::default(),
             }))
         });
         let (mut usable_gateways, mut first_error) = (Vec::new(), None);
@@ -187,6 +197,13 @@ impl Gateways {
         transports
             .map(|transport| transport.received_byte_count())
             .sum()
+    }
+
+    /// Returns a number that stays the same while all gateways are silent.
+    pub(crate) fn measure_activity(&self) -> u64 {
+        let counts =
+            (self.0.iter()).map(|gateway| gateway.stream_message_count.load(Ordering::Relaxed));
+        self.count_received_bytes() + counts.sum::<u64>()
     }
 
     /// Returns all gateways, with the healthy ones first.

@@ -62,7 +62,9 @@ impl RecordStream {
                 detail: "the gateway ended the stream of records".into(),
             }))
         };
-        match self.group.entry.await_with_timeout(timeout, reply).await? {
+        let reply = self.group.entry.await_with_timeout(timeout, reply).await?;
+        self.group.entry.record_stream_message();
+        match reply {
             RecordReply::Heartbeat => Ok(Event::Heartbeat),
             RecordReply::Update(update) => Ok(Event::Update(update)),
             RecordReply::Expired => Ok(Event::Expired),

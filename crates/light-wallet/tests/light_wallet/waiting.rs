@@ -196,6 +196,21 @@ async fn wait_on_a_slow_link_outlasts_its_duration() {
     assert_eq!(entry.outcome, Some(Outcome::Paid));
 }
 
+/// The wait of a new invoice makes no call beside its stream, which must not count as silence.
+#[tokio::test(start_paused = true)]
+async fn last_sync_of_a_long_wait_may_take_several_epochs() {
+    let world = World::start().await;
+    let phone = world.create_wallet().await;
+    let (entry, _) = phone.issue_entry(Invoice, None).await.unwrap();
+    let entry_index = world.take_calls().last().unwrap().operator_index;
+    let wait = phone.wait_for_request(entry.id.parse().unwrap(), 30 * EPOCH, |_| {});
+    let silence_entry_gateway = async {
+        tokio::time::sleep(30 * EPOCH - EPOCH / 10).await;
+        world.set_fault(entry_index, Some(Fault::Silent));
+    };
+    assert!(!tokio::join!(wait, silence_entry_gateway).0.unwrap().stale);
+}
+
 #[tokio::test(start_paused = true)]
 async fn wait_without_its_last_sync_is_stale() {
     let world = World::start().await;
