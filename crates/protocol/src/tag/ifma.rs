@@ -219,8 +219,8 @@ fn recover_group(
 fn select_multiples(table: &Table, digits: [i8; LANE_COUNT]) -> Points {
     let indexes = load_words(digits.map(|digit| u64::from(digit.unsigned_abs() / 2)));
     let mut points = table[0];
-    for (index, entry) in (0..).zip(table).skip(1) {
-        let lanes = _mm512_cmpeq_epu64_mask(indexes, _mm512_set1_epi64(index));
+    for (index, entry) in table.iter().enumerate() {
+        let lanes = _mm512_cmpeq_epu64_mask(indexes, _mm512_set1_epi64(index as i64));
         points.x = points.x.blend(lanes, &entry.x);
         points.y = points.y.blend(lanes, &entry.y);
         points.z = points.z.blend(lanes, &entry.z);

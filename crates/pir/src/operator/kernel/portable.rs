@@ -16,26 +16,61 @@ const GROUP_COUNT: usize = WORD_ROW_COUNT / GROUP_ROW_COUNT;
 /// The combinations take 120 XORs, and save 8 for each sum.
 const MIN_COMBINED_SUM_COUNT: usize = 16;
 
+/// The sums are computed in chunks of columns that stay in the L2 cache for all rows.
+const MAX_PRODUCT_BYTES: usize = 256 << 10;
+
+/// One column of one sum.
+#[derive(Clone)]
+#[repr(align(64))]
+struct Product([u8; MAX_COLUMN_SIZE]);
+
 #[repr(align(64))]
 struct Combinations([u8; (MAX_COLUMN_SIZE << GROUP_ROW_COUNT) * GROUP_COUNT]);
 
 /// See [`super::accumulate_rows`].
 #[inline(always)]
 pub fn accumulate_rows(rows: &[&[u8]], sums: &mut [RowSum]) {
-    let row_size = sums.first().map_or(0, |sum| sum.sum.len());
-    let buffer = &mut Combinations([0; _]);
-    for (word_index, rows) in rows.chunks(WORD_ROW_COUNT).enumerate() {
-        // Reading the rows in order loads them into the L2 cache faster than 32 strided streams do.
-        for row in rows {
-            let lines = row.as_chunks::<LINE_SIZE>().0;
-            black_box(lines.iter().fold(0, |sum, line| sum ^ line[0]));
+    let Some(row_size) = sums.first().map(|sum| sum.sum.len()) else {
+        return;
+    };
+    let (buffer, mut products) = (&mut Combinations([0; _]), Vec::new());
+    let column_count = MAX_PRODUCT_BYTES / MAX_COLUMN_SIZE / sums.len();
+    let chunk_size = column_count.max(1) * MAX_COLUMN_SIZE;
+    let words = (0..rows.len().div_ceil(WORD_ROW_COUNT)).flat_map(|index| {
+        (sums.iter()).map(move |sum| u32::from_le_bytes(sum.selection.as_chunks().0[index]))
+    });
+    let words = Vec::from_iter(words);
+    for start in (0..row_size).step_by(chunk_size) {
+        let chunk = start..row_size.min(start + chunk_size);
+        let offsets = chunk.clone().step_by(MAX_COLUMN_SIZE);
+        products.clear();
+        products.resize(offsets.len() * sums.len(), Product([0; _]));
+        for (rows, words) in rows.chunks(WORD_ROW_COUNT).zip(words.chunks(sums.len())) {
+            // Reading the rows in order loads them into the L2 cache faster than 32 strided streams do.
+            for row in rows {
+                let lines = row
+                    .get(chunk.clone())
+                    .unwrap_or_default()
+                    .as_chunks::<LINE_SIZE>()
+                    .0;
+                black_box(lines.iter().fold(0, |sum, line| sum ^ line[0]));
+            }
+            for (offset, products) in offsets.clone().zip(products.chunks_mut(sums.len())) {
+                match row_size - offset {
+                    64 => accumulate_column::<64>(rows, words, offset, products, buffer),
+                    128 => accumulate_column::<128>(rows, words, offset, products, buffer),
+                    192 => accumulate_column::<192>(rows, words, offset, products, buffer),
+                    _ => {
+                        accumulate_column::<MAX_COLUMN_SIZE>(rows, words, offset, products, buffer)
+                    }
+                }
+            }
         }
-        for offset in (0..row_size).step_by(MAX_COLUMN_SIZE) {
-            match row_size - offset {
-                64 => accumulate_column::<64>(rows, word_index, offset, sums, buffer),
-                128 => accumulate_column::<128>(rows, word_index, offset, sums, buffer),
-                192 => accumulate_column::<192>(rows, word_index, offset, sums, buffer),
-                _ => accumulate_column::<MAX_COLUMN_SIZE>(rows, word_index, offset, sums, buffer),
+        let sum_count = sums.len();
+        for (index, RowSum { sum, .. }) in sums.iter_mut().enumerate() {
+            let columns = sum[chunk.clone()].chunks_mut(MAX_COLUMN_SIZE);
+            for (column, product) in columns.zip(products[index..].iter().step_by(sum_count)) {
+                (column.iter_mut().zip(&product.0)).for_each(|(byte, other)| *byte ^= other);
             }
         }
     }
@@ -61,22 +96,20 @@ fn get_column<'a, const SIZE: usize>(
     column.unwrap_or(&[0; SIZE])
 }
 
-/// Adds `SIZE` bytes from `offset` of `rows`, which are those of the selections' word at `word_index`.
+/// Adds `SIZE` bytes from `offset` of `rows` to each of `products`, whose selection is one of `words`.
 #[inline(always)]
 fn accumulate_column<const SIZE: usize>(
     rows: &[&[u8]],
-    word_index: usize,
+    words: &[u32],
     offset: usize,
-    sums: &mut [RowSum],
+    products: &mut [Product],
     buffer: &mut Combinations,
 ) {
     let columns = buffer.0.as_chunks_mut::<SIZE>().0;
     let groups = &mut columns.as_chunks_mut::<{ 1 << GROUP_ROW_COUNT }>().0[..GROUP_COUNT];
-    let is_combined = sums.len() >= MIN_COMBINED_SUM_COUNT;
-    let targets = sums.iter_mut().filter_map(|RowSum { selection, sum }| {
-        let bits = u32::from_le_bytes(selection.as_chunks().0[word_index]);
-        Some((bits, sum[offset..].first_chunk_mut::<SIZE>()?))
-    });
+    let is_combined = words.len() >= MIN_COMBINED_SUM_COUNT;
+    let targets = (words.iter().zip(products))
+        .filter_map(|(&bits, product)| Some((bits, product.0.first_chunk_mut::<SIZE>()?)));
     if !is_combined {
         for (mut bits, target) in targets {
             let mut column = *target;
