@@ -9,6 +9,7 @@ mod cache;
 mod catalog;
 mod files;
 mod kernel;
+mod load_budget;
 mod manifests;
 mod note_table;
 mod pass;

@@ -1,15 +1,13 @@
-//! The distinct runs of the spans of one pass. It reads them in chunks, without holding more tables
-//! than the cache does.
+//! The distinct runs of the spans of one pass. It reads them in chunks, whose tables are
+//! in the cache or within the budget for loads.
 
 use std::{
-    collections::{BTreeMap, btree_map::Entry},
+    collections::{BTreeMap, BTreeSet},
     ops::Range,
-    sync::Arc,
 };
 
 use super::{
     Result,
-    rows::Table,
     span_rows::{SpanRows, TableKind},
     tables::Tables,
 };
@@ -29,6 +27,8 @@ pub(super) struct PassRuns {
     stripe_count: usize,
     /// In ledger order, each with its rotation.
     runs: Vec<(RunTables, usize)>,
+    /// In bytes, by the table's end.
+    table_sizes: BTreeMap<u64, u64>,
 }
 
 /// A job's selections among the runs of its pass.
@@ -43,9 +43,12 @@ impl PassRuns {
     /// `spans` have one kind of table. Also returns, for each span, the index of each of its runs.
     pub fn new(spans: &[&SpanRows], stripe_count: usize) -> (Self, Vec<Vec<usize>>) {
         let mut users = BTreeMap::<RunTables, Vec<_>>::new();
-        let mut indexes = Vec::new();
+        let (mut indexes, mut table_sizes) = (Vec::new(), BTreeMap::new());
         for (span_index, span) in spans.iter().enumerate() {
             let layout = span.get_layout(stripe_count);
+            let sizes = (span.tables.tables.iter())
+                .map(|table| u64::from(table.row_count) * u64::from(table.row_size));
+            table_sizes.extend(span.table_ends.iter().copied().zip(sizes));
             indexes.push(vec![0; layout.run_count()]);
             for run_index in 0..layout.run_count() {
                 let tables = span.list_table_rows(layout.get_run_rows(run_index));
@@ -70,6 +73,7 @@ impl PassRuns {
             kind: spans[0].kind,
             stripe_count,
             runs,
+            table_sizes,
         };
         (runs, indexes)
     }
@@ -116,33 +120,40 @@ impl PassRuns {
         tables: &Tables,
         mut visit: impl FnMut(usize, &[Run]),
     ) -> Result<()> {
-        let (mut loaded_tables, mut start) = (BTreeMap::<u64, Arc<Table>>::new(), 0);
+        let mut start = 0;
         while start < self.runs.len() {
-            let cached_runs = (self.runs[start..].iter()).take_while(|(run_tables, _)| {
-                (run_tables.iter()).all(|&(end, ..)| self.kind.is_cached(tables, end))
-            });
-            let end = match start + cached_runs.count() {
-                end if end == self.runs.len() => end,
-                end => (end - end % WORD_RUN_COUNT)
-                    .max(start + WORD_RUN_COUNT)
-                    .min(self.runs.len()),
-            };
-            let runs = &self.runs[start..end];
-            loaded_tables = loaded_tables.split_off(&runs[0].0[0].0);
-            for &(end, ..) in runs.iter().flat_map(|(run_tables, _)| run_tables) {
-                if let Entry::Vacant(entry) = loaded_tables.entry(end) {
-                    entry.insert(self.kind.load_table(tables, end)?);
-                }
-            }
+            let runs = &self.runs[start..self.select_chunk_end(tables, start)];
+            let ends = runs.iter().flat_map(|(run_tables, _)| run_tables);
+            let ends = BTreeSet::from_iter(ends.map(|&(end, ..)| end));
+            // A table that is read from its file exists twice for a moment.
+            let missing_ends = ends
+                .iter()
+                .filter(|&&end| !self.kind.is_cached(tables, end));
+            let byte_count = missing_ends.map(|end| 2 * self.table_sizes[end]).sum();
+            let _reservation = tables.load_budget.reserve_bytes(byte_count);
+            let loaded_tables: BTreeMap<_, _> = (ends.into_iter())
+                .map(|end| Ok((end, self.kind.load_table(tables, end)?)))
+                .collect::<Result<_>>()?;
             let runs = runs.iter().map(|(run_tables, rotation)| Run {
                 rows: Vec::from_iter(run_tables.iter().flat_map(|&(end, start, row_count)| {
                     loaded_tables[&end].iter_rows().skip(start).take(row_count)
                 })),
                 rotation: *rotation,
             });
-            visit(start / WORD_RUN_COUNT, &Vec::from_iter(runs));
-            start = end;
+            let runs = Vec::from_iter(runs);
+            visit(start / WORD_RUN_COUNT, &runs);
+            start += runs.len();
         }
         Ok(())
+    }
+
+    fn select_chunk_end(&self, tables: &Tables, start: usize) -> usize {
+        let cached_runs = (self.runs[start..].iter()).take_while(|(run_tables, _)| {
+            (run_tables.iter()).all(|&(end, ..)| self.kind.is_cached(tables, end))
+        });
+        match start + cached_runs.count() {
+            end if end == self.runs.len() => end,
+            end => ((end - end % WORD_RUN_COUNT).max(start + WORD_RUN_COUNT)).min(self.runs.len()),
+        }
     }
 }

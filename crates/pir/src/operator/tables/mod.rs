@@ -12,11 +12,14 @@ use super::{
     cache::{CacheKey, TableCache},
     catalog::Catalog,
     files::{TableDirectory, TableFiles},
+    load_budget::LoadBudget,
     seals::Seals,
     source::{EpochSource, SealedEpoch},
 };
 use crate::geometry::Geometry;
 
+/// One part in this many of the memory is for the tables that passes load while the cache is full.
+const LOAD_BUDGET_DIVISOR: u64 = 8;
 /// With more new pages than this, appending waits for the disk.
 const MAX_UNWRITTEN_PAGE_COUNT: u64 = 4;
 
@@ -47,6 +50,7 @@ pub struct Tables {
     source: Arc<dyn EpochSource>,
     files: TableFiles,
     cache: TableCache,
+    pub(super) load_budget: LoadBudget,
     state: RwLock<State>,
 }
 
@@ -72,7 +76,8 @@ impl Tables {
             geometry,
             source,
             files: TableFiles::new(directory, checksum_key),
-            cache: TableCache::new(cache_bytes),
+            cache: TableCache::new(cache_bytes - cache_bytes / LOAD_BUDGET_DIVISOR),
+            load_budget: LoadBudget::new(cache_bytes / LOAD_BUDGET_DIVISOR),
         };
         tables.load_stored_pages();
         tables
