@@ -1,9 +1,8 @@
 /** Exports the history as CSV, in the member's language and time zone. */
 
+import { downloadFile } from "./download";
 import { formatAddress, formatEntryType, formatPayer, messages } from "./language";
 import { wallet } from "./wallet/client";
-
-const DOWNLOAD_URL_LIFETIME_MS = 60_000;
 
 /** Returns a local time such as `2027-01-31 23:59:59`, which spreadsheets of every locale read as a date. */
 function formatLocalTime(timestampMs: number): string {
@@ -40,8 +39,6 @@ export async function downloadStatement(): Promise<void> {
     balance,
   ]);
   const contents = await wallet.formatStatement([header, ...rows].flat());
-  const href = URL.createObjectURL(new Blob([contents], { type: "text/csv" }));
-  const download = `${text.statementFileName}-${formatLocalTime(Date.now()).slice(0, 10)}.csv`;
-  Object.assign(document.createElement("a"), { href, download }).click();
-  setTimeout(() => URL.revokeObjectURL(href), DOWNLOAD_URL_LIFETIME_MS);
+  const date = formatLocalTime(Date.now()).slice(0, 10);
+  downloadFile(`${text.statementFileName}-${date}.csv`, "text/csv", contents);
 }

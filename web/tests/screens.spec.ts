@@ -37,6 +37,8 @@ test("every screen fits 320 px and is accessible, in both languages and color sc
     "payers",
     `payer/${wageCode.slice(-6)}`,
     "check",
+    "check-income",
+    "income",
     "move",
     "passphrase",
     "remove",

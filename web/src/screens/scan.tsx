@@ -1,3 +1,4 @@
+import type { ComponentChildren } from "preact";
 import { findCode } from "../codes";
 import { FailureNotice, Field, Form, useAction } from "../components/form";
 import { Scanner } from "../components/scanner";
@@ -11,7 +12,15 @@ async function openCode(text: string): Promise<void> {
 }
 
 /** Opens a payment code or a proof, whatever `title` says. */
-export function Scan({ title, pasteLabel }: { title: string; pasteLabel: string }) {
+export function Scan({
+  title,
+  pasteLabel,
+  children,
+}: {
+  title: string;
+  pasteLabel: string;
+  children?: ComponentChildren;
+}) {
   const { failure, runAction } = useAction();
   return (
     <Screen title={title}>
@@ -20,6 +29,7 @@ export function Scan({ title, pasteLabel }: { title: string; pasteLabel: string 
       <Form submitLabel={messages.value.continue} onSubmit={(getField) => openCode(getField("code"))}>
         <Field label={pasteLabel} name="code" />
       </Form>
+      {children}
     </Screen>
   );
 }

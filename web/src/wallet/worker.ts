@@ -2,6 +2,7 @@
 
 import { expose, wrap } from "comlink";
 import initializeModule, {
+  checkIncome,
   checkProof,
   formatStatement,
   WalletDraft,
@@ -16,6 +17,7 @@ import { claimRecords, deleteGeneration, OWNER_CHANNEL_NAME, readHeader, writeRe
 import { SyncSchedule } from "./sync-schedule";
 import {
   type CheckedPayment,
+  type ConfirmedIncome,
   convertToFailure,
   type Entry,
   type Failure,
@@ -24,6 +26,7 @@ import {
   type PayeeTerms,
   type Payer,
   type StatementLine,
+  type VerifiedIncome,
   type WalletState,
 } from "./types";
 
@@ -248,6 +251,16 @@ const api = {
     return networkText === undefined ? wallet.checkProof(text) : checkProof(networkText, text);
   },
 
+  async checkIncome(
+    networkText: string,
+    text: string,
+    identities: string[],
+    challenge: string,
+  ): Promise<VerifiedIncome> {
+    await initialization;
+    return checkIncome(networkText, text, identities, challenge);
+  },
+
   async confirmPayment(id: string): Promise<void> {
     await wallet.confirmPayment(id);
     await publishState();
@@ -274,6 +287,9 @@ const api = {
   namePayer: (uri: string, name: string) => wallet.namePayer(uri, name),
   savePayerNames: () => wallet.savePayerNames(),
   disclosePayment: (id: string, partIndex: number) => wallet.disclosePayment(id, partIndex),
+  listConfirmedIncome: (texts: string[]): ConfirmedIncome[] => wallet.listConfirmedIncome(texts),
+  proveIncome: (texts: string[], ids: string[], challenge: string) =>
+    wallet.proveIncome(texts, ids, challenge),
   listStatement: (): Promise<StatementLine[]> => wallet.listStatement(),
   formatStatement: (cells: string[]) => formatStatement(cells) as Uint8Array<ArrayBuffer>,
 };

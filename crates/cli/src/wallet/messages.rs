@@ -61,7 +61,7 @@ pub(super) fn get_advice(error: &WalletError, has_allow_delay: bool) -> Option<S
         }
         PaymentCancelled => "pass a new --id to pay all the same".into(),
         WalletMoved { state } => describe_move(state),
-        InheritedId => "`payment --id` in the old wallet shows it; a new payment needs another --id or invoice".into(),
+        InheritedId => "`payment --id` in that wallet shows its status; a new payment needs another --id or invoice".into(),
         AlreadyExists { .. } => "`sync` continues an interrupted restore".into(),
         _ => return None,
     })

@@ -29,7 +29,7 @@ use crate::{
 
 /// The most payments of one confirmation or proof.
 pub const MAX_INCOME_PAYMENT_COUNT: usize = 120;
-/// The text of that many payments has under 200,000 bytes.
+/// The text of that many payments has under 220,000 bytes.
 pub const MAX_INCOME_TEXT_LENGTH: usize = 1 << 18;
 const STATEMENT_NAMESPACE: &[u8] = b"shardnote 4 payment statement";
 const CONFIRMATION_PREFIX: &str = "snconfirmation1";
