@@ -3,7 +3,10 @@
 use std::{fs, path::Path};
 
 use anyhow::Result;
-use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair};
+use rcgen::{
+    BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair,
+    PKCS_ECDSA_P256_SHA256,
+};
 use shardnote_api::TlsFiles;
 use shardnote_command::files::{edit_toml, read_network, write_secret, write_toml};
 use shardnote_devnet::{CA_CERTIFICATE_FILE_NAME, MANIFEST_FILE_NAME, Manifest, NETWORK_FILE_NAME};
@@ -11,6 +14,10 @@ use shardnote_gateway::GatewayConfig;
 
 const CERTIFICATE_FILE_NAME: &str = "tls-certificate.pem";
 const KEY_FILE_NAME: &str = "tls-key.pem";
+
+fn generate_key() -> Result<KeyPair, rcgen::Error> {
+    KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256)
+}
 
 fn build_authority_parameters(name: &str) -> CertificateParams {
     let mut parameters = CertificateParams::default();
@@ -23,9 +30,9 @@ fn build_authority_parameters(name: &str) -> CertificateParams {
 /// verifies two P-256 certificates: the gateway's and that of an intermediate authority.
 pub(super) fn enable_tls(directory: &Path) -> Result<()> {
     let root_parameters = build_authority_parameters("benchmark root");
-    let root = CertifiedIssuer::self_signed(root_parameters, KeyPair::generate()?)?;
+    let root = CertifiedIssuer::self_signed(root_parameters, generate_key()?)?;
     let issuer_parameters = build_authority_parameters("benchmark issuer");
-    let issuer = CertifiedIssuer::signed_by(issuer_parameters, KeyPair::generate()?, &root)?;
+    let issuer = CertifiedIssuer::signed_by(issuer_parameters, generate_key()?, &root)?;
     fs::write(directory.join(CA_CERTIFICATE_FILE_NAME), root.pem())?;
     let network_path = directory.join(NETWORK_FILE_NAME);
     let (mut manifest, mut network) = (Manifest::read(directory)?, read_network(&network_path)?);
@@ -33,7 +40,7 @@ pub(super) fn enable_tls(directory: &Path) -> Result<()> {
         let plaintext_url = process.api_url();
         process.has_tls = network.gateways.contains(&plaintext_url);
         if process.has_tls {
-            let (key, process_directory) = (KeyPair::generate()?, process.get_directory(directory));
+            let (key, process_directory) = (generate_key()?, process.get_directory(directory));
             let certificate =
                 CertificateParams::new([process.host.clone()])?.signed_by(&key, &issuer)?;
             fs::write(
