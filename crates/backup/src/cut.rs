@@ -61,6 +61,8 @@ pub(crate) fn list_cited_heights(block: &Block) -> impl Iterator<Item = (ChainId
     let certified = (block.body.list_cited_proofs().into_iter())
         .map(|proof| proof.descendants.last().unwrap_or(&proof.header))
         .map(|cited| (cited.chain, cited.height));
+    let signed = (block.body.statements().iter())
+        .map(|signed| (signed.statement.chain(), signed.statement.certified_height));
     let statuses = (header.zone_summary().map(|summary| &summary.shards[..]))
         .or(block.body.root_contents().map(|contents| contents.shards));
     let shards = (statuses.into_iter().flatten())
@@ -77,5 +79,10 @@ pub(crate) fn list_cited_heights(block: &Block) -> impl Iterator<Item = (ChainId
         }
         _ => None,
     };
-    certified.chain(shards).chain(zones).chain(seal).chain(base)
+    certified
+        .chain(signed)
+        .chain(shards)
+        .chain(zones)
+        .chain(seal)
+        .chain(base)
 }

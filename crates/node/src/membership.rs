@@ -8,12 +8,14 @@ use commonware_cryptography::{
 };
 use commonware_utils::ordered::Set;
 use shardnote_protocol::{
+    certificate::Certificate,
     chain::ChainId,
     committee_tracker::{CommitteeTracker, KnownChange},
+    digest::Digest,
     genesis::{COMMITTEE_SIZE, Genesis},
     key_change::{KeyChange, Seats, count_changes},
     network::NetworkError,
-    signature::{self, SigningKey},
+    signature::{self, Signature, SigningKey},
 };
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -172,6 +174,17 @@ impl Membership {
             None => self.committee_keys[usize::from(index)].clone(),
         };
         key == self.private_key.public_key()
+    }
+
+    /// Returns the node's signature for `digest` in a `certificate` of its committee.
+    pub(crate) fn sign_finalize_vote(
+        &self,
+        certificate: &Certificate,
+        digest: &Digest,
+    ) -> Signature {
+        let namespace = certificate.get_finalize_namespace(&self.genesis, self.local_peer.chain);
+        let signature = (self.private_key).sign(&namespace, &certificate.encode_message(digest));
+        Signature(signature[..].try_into().expect("a signature has 64 bytes"))
     }
 
     /// Returns the current key of the peer whose seat has `genesis_key`.

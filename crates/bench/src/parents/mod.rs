@@ -44,7 +44,7 @@ const DRAIN_TIMEOUT: Duration = Duration::from_secs(3);
 enum Tier {
     /// One zone with 8 mock shards, and the root
     Zone,
-    /// The root with 8 mock zones of 8 shards each
+    /// The root with mock zones of 8 shards each
     Root,
 }
 
@@ -54,6 +54,9 @@ pub struct ParentsCommand {
     /// The tier to measure
     #[arg(long, default_value = "zone")]
     tier: Tier,
+    /// The number of mock zones of `--tier root`
+    #[arg(long, default_value_t = 8, value_parser = clap::value_parser!(u8).range(1..=16))]
+    zone_count: u8,
     /// Transfers per second of all mocks together
     #[arg(long, default_value_t = 15_300)]
     rate: u64,
@@ -77,7 +80,8 @@ pub struct ParentsCommand {
     keep_directory: Option<PathBuf>,
 }
 
-/// The result of one run. Latencies run from the finalization of a mock's block.
+/// The result of one run. Latencies run from the finalization of a mock shard's block, or from the statements
+/// of a mock zone.
 #[derive(Serialize)]
 pub struct ParentsResult {
     offered_per_second: u64,
@@ -108,7 +112,7 @@ impl ParentsCommand {
         let directory = (self.keep_directory.as_deref()).unwrap_or(temporary_directory.path());
         let (zone_count, measured_chain) = match self.tier {
             Tier::Zone => (1, ChainId::Zone(ZoneId(0))),
-            Tier::Root => (8, ChainId::Root),
+            Tier::Root => (self.zone_count.into(), ChainId::Root),
         };
         let shard_count = zone_count * SHARDS_PER_ZONE;
         let transfer_count = self.rate.saturating_mul(self.interval_ms) as usize / shard_count;
@@ -236,6 +240,7 @@ impl ParentsCommand {
             sleep_until(start_time + offset).await;
             batch_count += feed.finalize_block(chain, start_ms + offset.as_millis() as u64);
         }
+        feed.finish();
         batch_count as u64
     }
 

@@ -75,7 +75,7 @@ struct Shared {
     doubts: Watch<Doubts>,
     phase: Watch<Phase>,
     view: AtomicU64,
-    received_seal: Mutex<Option<Arc<HeaderProof>>>,
+    received_blocks: Mutex<std::collections::BTreeMap<ChainId, Arc<HeaderProof>>>,
     participation: Mutex<Participation>,
     /// The node answers clients only from a head of at least this view.
     min_served_view: AtomicU64,
@@ -183,7 +183,7 @@ impl FinalizedChain {
             }),
             phase: Watch::new(Phase::CatchingUp),
             view: AtomicU64::new(0),
-            received_seal: Mutex::default(),
+            received_blocks: Mutex::default(),
             participation: Mutex::default(),
             min_served_view: AtomicU64::new(u64::MAX),
             start_view: AtomicU64::new(0),

@@ -2,8 +2,9 @@ use super::{
     BatchStore, ParentProgress,
     buffer::{MAX_CHILD_REPORT_COUNT, ReportBuffer},
     message::{Cursor, Message, Report},
+    report_verifier::ReportVerifier,
     reporter::find_first_height,
-    router::{InvalidMessage, adopt_progress, append_reports},
+    router::{InvalidMessage, adopt_progress},
     subscription::{Outcome, Subscription},
 };
 use crate::{Backlog, EntrySource, Parent, watch::Watch};
@@ -39,7 +40,11 @@ struct Zone {
 impl Zone {
     fn new() -> Self {
         let ledger = TestLedger::new(TestNetwork::new(1, 2, 1));
-        let buffer = ReportBuffer::new(&ledger.chains[&ZONE].state, &crate::Timeouts::new(1000));
+        let buffer = ReportBuffer::new(
+            &ledger.committees,
+            &ledger.chains[&ZONE].state,
+            &crate::Timeouts::new(1000),
+        );
         let committees = CommitteeTracker::new(ledger.network.genesis.clone(), &[]);
         Self {
             ledger,
@@ -69,14 +74,12 @@ impl Zone {
     }
 
     fn append_report(&self, chain: ChainId, report: Report) -> Result<u64, InvalidMessage> {
-        append_reports(
-            &self.committees,
-            &self.buffer,
-            &BatchStore::default(),
-            chain,
-            vec![Arc::new(report)],
-            0,
-        )
+        let verifier = ReportVerifier {
+            committees: &self.committees,
+            batches: &BatchStore::default(),
+            signing_state: None,
+        };
+        verifier.append_reports(&self.buffer, chain, vec![Arc::new(report)], 0)
     }
 
     fn parent(&self) -> Parent {
@@ -135,6 +138,7 @@ fn get_cursor(height: u64) -> Option<Cursor> {
 fn the_root_is_due_by_the_age_of_its_reports() {
     let mut ledger = TestLedger::new(TestNetwork::new(1, 2, 1));
     let buffer = ReportBuffer::new(
+        &ledger.committees,
         &ledger.chains[&ChainId::Root].state,
         &crate::Timeouts::new(1000),
     );

@@ -111,7 +111,11 @@ fn run_zone(
     let start_node_services = move |context: NodeContext, inputs: ServiceInputs| {
         let peer = inputs.local_peer;
         if peer.chain != ZONE {
-            let buffer = ReportBuffer::new(&inputs.chain.head().state, &inputs.timing.timeouts());
+            let buffer = ReportBuffer::new(
+                &inputs.committees,
+                &inputs.chain.head().state,
+                &inputs.timing.timeouts(),
+            );
             return (
                 Arc::new(buffer) as Arc<dyn EntrySource>,
                 Some(inputs.delivery.sender),
