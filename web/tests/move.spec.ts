@@ -60,4 +60,5 @@ test("after a theft the money moves to new words, across a reload, and so does a
   await stolenPhone.tapControl("Remove this wallet");
   await stolenPhone.restoreWallet(member.words.join(" "));
   await expect(stolenPhone.balance).toHaveText("139.96");
+  await expect(stolenPhone.history.filter({ hasText: "Your old wallet" })).toHaveText([/\+19.99/, /\+89.98/]);
 });

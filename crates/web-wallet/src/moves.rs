@@ -6,6 +6,7 @@ use wasm_bindgen::prelude::*;
 
 use crate::{
     error::{Result, convert_to_js},
+    requests::create_old_wallet_name,
     wallet::WebWallet,
 };
 
@@ -27,7 +28,12 @@ impl WebWallet {
     #[wasm_bindgen(js_name = startMove)]
     pub async fn start_move(&self, successor: &WebWallet, phrase: &str) -> Result<()> {
         let (moves, mnemonic) = (self.wallet.moves(), Mnemonic::parse(phrase)?);
-        Ok(moves.start_move(&successor.wallet, &mnemonic).await?)
+        moves.start_move(&successor.wallet, &mnemonic).await?;
+        let request = moves.read_successor_request(&successor.wallet).await?;
+        let address = request.expect("the move has started").address;
+        successor
+            .write_payer_name(address, create_old_wallet_name())
+            .await
     }
 
     /// Forwards what the wallet holds, and returns the total of all calls as `moved`, and `unsavedIdCount`.

@@ -27,25 +27,33 @@ use crate::{
 pub struct PayerEntry {
     number: u16,
     name: Option<String>,
-    is_name_saved: bool,
+    /// Whether it is the request to which a move forwards money. The old words reveal it.
+    is_old_wallet: bool,
     uri: String,
     linkable: bool,
+}
+
+/// Returns a name that no member can type, because it is a control character.
+pub fn create_old_wallet_name() -> PaymentId {
+    PaymentId::from_bytes(std::array::from_fn(|index| u8::from(index == 0)))
 }
 
 impl PayerEntry {
     pub fn new(store: &Store, payer: Payer) -> WalletResult<Self> {
         Ok(Self {
             number: payer.index,
+            is_old_wallet: payer.name == Some(create_old_wallet_name()),
             name: payer.name.map(|name| name.to_string()),
-            is_name_saved: payer.is_name_saved,
             uri: payer.request.to_uri(store.account.genesis.id()),
             linkable: store.has_shared_tag_key(&payer.request.address)?,
         })
     }
 }
 
-pub fn list_payers(store: &Store) -> WalletResult<Vec<PayerEntry>> {
+/// Returns the requests that the member may share.
+fn list_payers(store: &Store) -> WalletResult<Vec<PayerEntry>> {
     let payers = PayerDirectory::read(store)?.list_payers(store)?.into_iter();
+    let payers = payers.filter(|payer| payer.name != Some(create_old_wallet_name()));
     payers.map(|payer| PayerEntry::new(store, payer)).collect()
 }
 
@@ -70,7 +78,7 @@ fn list_unpaid_ids(store: &Store) -> WalletResult<Vec<PaymentId>> {
 }
 
 impl WebWallet {
-    async fn write_payer_name(&self, address: Address, name: PaymentId) -> Result<()> {
+    pub(crate) async fn write_payer_name(&self, address: Address, name: PaymentId) -> Result<()> {
         let write =
             move |store: &Store| PayerDirectory::read(store)?.write_name(store, &address, &name);
         Ok(self.context.write_store(write).await?)

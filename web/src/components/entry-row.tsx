@@ -10,7 +10,9 @@ export function formatEntryRoute({ sequence, id }: Entry): string {
 /** Shows what the entry adds to the balance, its fee included. */
 export function EntryRow({ entry }: { entry: Entry }) {
   const { direction, status, payer, memo } = entry;
-  const title = [payer && formatPayer(payer), memo].filter(Boolean).join(" · ") || formatEntryType(entry);
+  const title =
+    [payer && formatPayer(payer), !payer?.isOldWallet && memo].filter(Boolean).join(" · ") ||
+    formatEntryType(entry);
   return (
     <li>
       <a

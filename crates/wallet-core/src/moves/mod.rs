@@ -11,7 +11,7 @@ use shardnote_protocol::{
     chain::ShardId,
     digest::derive_secret,
     keys::{Mnemonic, WalletKind, WalletProfile},
-    request::get_tag_period,
+    request::{PaymentUri, get_tag_period},
 };
 
 pub use self::sources::IncomeSource;
@@ -54,6 +54,11 @@ impl Moves<'_> {
     /// Tells whether [`Self::start_move`] has chosen `wallet` in this directory.
     pub async fn is_successor(&self, wallet: &Wallet) -> Result<bool> {
         Ok(self.find_successor(wallet).await?.is_some())
+    }
+
+    /// Returns the standing request to which this directory forwards money for `successor`, if any.
+    pub async fn read_successor_request(&self, successor: &Wallet) -> Result<Option<PaymentUri>> {
+        Ok((self.find_successor(successor).await?).map(|successor| successor.request))
     }
 
     /// Rule MOVE-2: syncs, and returns the mnemonic of the successor on `shard`, which every copy derives.
