@@ -5,6 +5,7 @@ import { readFileSync, writeFileSync } from "node:fs";
 import { loadavg } from "node:os";
 import { type Browser, chromium } from "@playwright/test";
 import { build, preview } from "vite";
+import { selectCores } from "../tests/throttling";
 import type * as PageModule from "./page";
 
 interface Variant {
@@ -37,7 +38,7 @@ async function readPeakRendererMib(browser: Browser): Promise<number> {
 /** Prints the measurements of `variant`, and returns the median time of a proof. */
 async function runVariant(url: string, variant: Variant): Promise<number> {
   // The browser inherits the affinity.
-  execFileSync("taskset", ["--cpu-list", "--pid", `0-${variant.coreCount - 1}`, `${process.pid}`]);
+  execFileSync("taskset", ["--cpu-list", "--pid", selectCores(0, variant.coreCount), `${process.pid}`]);
   const browser = await chromium.launch({ executablePath });
   try {
     const page = await browser.newPage();

@@ -2,6 +2,7 @@
 
 import { Prover } from "../src/prover";
 import type { Bytes } from "../src/prover/worker";
+import { runWorkers } from "../src/workers";
 
 declare const snarkjs: {
   groth16: {
@@ -33,7 +34,7 @@ async function measureTime<T>(operation: () => Promise<T>): Promise<[number, T]>
 export async function timeShardnote(shape: string, proofCount: number): Promise<Timings> {
   const [key, witness] = [await fetchFile(`${shape}.key`), await fetchFile(`${shape}.witness`)];
   const digest = new TextDecoder().decode(await fetchFile(`${shape}.digest`));
-  const prover = new Prover(4);
+  const prover = new Prover(runWorkers, 4);
   await prover.writePartialKey(shape, 0, key);
   const [startMs] = await measureTime(() => prover.importPartialKey(shape, digest));
   const proofsMs: number[] = [];

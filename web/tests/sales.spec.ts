@@ -14,9 +14,11 @@ test("a vendor finds an unpaid invoice again, sees it expire, and is told of a s
   await test.step("without a sync, an invoice expires on the screen", async () => {
     await vendor.blockSyncs();
     await vendor.tapControl("Next sale");
-    await vendor.page
-      .getByRole("option", { name: "15 minutes" })
-      .evaluate((option) => option.setAttribute("value", "2"));
+    // A lifetime of 2 s. Any render would undo an earlier change of the option.
+    await vendor.page.evaluate(() => {
+      const shortenLifetime = () => document.querySelector("option")?.setAttribute("value", "2");
+      addEventListener("submit", shortenLifetime, { capture: true, once: true });
+    });
     await vendor.submitForm({ Amount: "3", "Message (optional)": "Bun" }, "Show QR code");
     await vendor.expectHeading("Expired");
     await expect(vendor.page.getByText("Waiting for payment")).toBeHidden();

@@ -1,12 +1,27 @@
 /** Slows a whole browser. Chromium's own CPU throttling does not apply to workers. */
 
 import { once } from "node:events";
+import { readFileSync } from "node:fs";
 import { type AddressInfo, connect, createServer, type Socket } from "node:net";
 import { setTimeout as sleep } from "node:timers/promises";
 import { Worker } from "node:worker_threads";
 
 const SEGMENT_SIZE = 4096;
 const RUN_SLICE_MS = 5;
+
+/** The cores that this process could use at its start, highest first. */
+const ALLOWED_CORES = (/Cpus_allowed_list:\s*(.*)/.exec(readFileSync("/proc/self/status", "utf8"))?.[1] ?? "")
+  .split(",")
+  .flatMap((range) => {
+    const [first = 0, last = first] = range.split("-").map(Number);
+    return Array.from({ length: last - first + 1 }, (_, offset) => first + offset);
+  })
+  .reverse();
+
+/** Returns `count` of the allowed cores from `startIndex`, in the syntax of `taskset`. */
+export function selectCores(startIndex: number, count: number): string {
+  return ALLOWED_CORES.slice(startIndex, startIndex + count).join();
+}
 
 /** One shared link to several servers on loopback, without packet loss or slow start. */
 export class Link {

@@ -1,4 +1,5 @@
 import { type Remote, wrap } from "comlink";
+import type { RunWorkers } from "../workers";
 import type { WorkerApi } from "./worker";
 
 export type RemoteWorker = Remote<WorkerApi>;
@@ -13,26 +14,20 @@ export class WorkerPool {
   readonly freeBuffers: ArrayBuffer[] = [];
   /** Rejects if a worker's script fails, in which case its calls never settle. */
   readonly failure: Promise<never>;
-  readonly #workers: Worker[] = [];
+  readonly #runWorkers: RunWorkers;
 
-  constructor(workerCount: number) {
-    this.primary = this.#startWorker();
-    this.secondaries = Array.from({ length: workerCount - 1 }, () => this.#startWorker());
-    this.failure = new Promise((_, reject) => {
-      for (const worker of this.#workers) {
-        worker.onerror = (event) =>
-          reject(new Error(`a prover worker failed: ${event.message ?? "its script did not load"}`));
-      }
-    });
+  constructor(runWorkers: RunWorkers, workerCount: number) {
+    const channels = Array.from({ length: workerCount }, () => new MessageChannel());
+    const [primary, ...secondaries] = channels.map(({ port1 }) => wrap<WorkerApi>(port1));
+    [this.primary, this.secondaries] = [primary as RemoteWorker, secondaries];
+    this.#runWorkers = runWorkers;
+    this.failure = runWorkers(
+      "prover",
+      channels.map(({ port2 }) => port2),
+    );
   }
 
   terminate(): void {
-    for (const worker of this.#workers) worker.terminate();
-  }
-
-  #startWorker(): RemoteWorker {
-    const worker = new Worker(new URL("./worker.ts", import.meta.url), { type: "module" });
-    this.#workers.push(worker);
-    return wrap<WorkerApi>(worker);
+    void this.#runWorkers("prover", []);
   }
 }

@@ -2,6 +2,7 @@
 
 import { signal } from "@preact/signals";
 import { proxy, wrap } from "comlink";
+import { runWorkers, stopWorkers } from "../workers";
 import { deleteRecords } from "./records";
 import { convertToFailure, type Failure, type WalletState } from "./types";
 import type { WalletWorker } from "./worker";
@@ -20,7 +21,10 @@ const removalChannel = new BroadcastChannel("wallet-removal");
 let hiddenAtMs = Date.now();
 
 function updateState(update: WalletState): void {
-  if (update.fatalFailure) worker.terminate();
+  if (update.fatalFailure) {
+    worker.terminate();
+    stopWorkers("prover");
+  }
   walletState.value = { ...walletState.value, ...update };
 }
 
@@ -52,7 +56,9 @@ export async function fetchNetworkFile(): Promise<string> {
 
 worker.onerror = (event) => reportFatalError(event.message ?? "the wallet's worker failed to load");
 // The service worker starts after the wallet's module has loaded, so that their downloads do not compete.
-wallet.connect(proxy(updateState)).then(() => navigator.serviceWorker?.register("sw.js"), reportFatalError);
+wallet
+  .connect(proxy(updateState), proxy(runWorkers))
+  .then(() => navigator.serviceWorker?.register("sw.js"), reportFatalError);
 removalChannel.onmessage = () => {
   history.replaceState(null, "", location.pathname);
   lockWallet();

@@ -13,4 +13,4 @@ async function deriveKey(
 }
 
 export type KeyWorker = typeof deriveKey;
-expose(deriveKey);
+addEventListener("message", ({ data: port }) => expose(deriveKey, port));

@@ -1,6 +1,6 @@
 /** The worker that holds the keys. The page locks the wallet by terminating it. */
 
-import { expose, wrap } from "comlink";
+import { expose, transfer, wrap } from "comlink";
 import initializeModule, {
   checkIncome,
   checkProof,
@@ -10,6 +10,7 @@ import initializeModule, {
 } from "../../generated/shardnote_web_wallet.js";
 import moduleUrl from "../../generated/shardnote_web_wallet_bg.wasm?url";
 import { Prover } from "../prover";
+import type { RunWorkers } from "../workers";
 import { Forwarder } from "./forwarding";
 import { InvoiceWatch } from "./invoice-watch";
 import type { KeyWorker } from "./key-worker";
@@ -35,7 +36,8 @@ const HISTORY_PAGE_SIZE = 100;
 const ownerChannel = new BroadcastChannel(OWNER_CHANNEL_NAME);
 const compiledModule = WebAssembly.compileStreaming(fetch(moduleUrl));
 const initialization = initializeModule({ module_or_path: compiledModule });
-const prover = new Prover();
+let runWorkers: RunWorkers;
+let prover: Prover;
 let report: (state: WalletState) => void;
 let draft: WalletDraft;
 let wallet: WebWallet;
@@ -92,14 +94,12 @@ async function publishState(): Promise<void> {
 }
 
 async function deriveKey(passphrase: string, header?: Uint8Array): Promise<Uint8Array> {
-  const worker = new Worker(new URL("./key-worker.ts", import.meta.url), { type: "module" });
-  const crash = new Promise<never>((_, reject) => {
-    worker.onerror = () => reject(new Error("the key derivation's worker failed"));
-  });
+  const { port1, port2 } = new MessageChannel();
+  const crash = runWorkers("key", [port2]);
   try {
-    return await Promise.race([crash, wrap<KeyWorker>(worker)(await compiledModule, passphrase, header)]);
+    return await Promise.race([crash, wrap<KeyWorker>(port1)(await compiledModule, passphrase, header)]);
   } finally {
-    worker.terminate();
+    void runWorkers("key", []);
   }
 }
 
@@ -167,8 +167,10 @@ async function openWallets(key: Uint8Array, networkText?: string): Promise<WebWa
 }
 
 const api = {
-  async connect(listener: (state: WalletState) => void): Promise<void> {
+  async connect(listener: (state: WalletState) => void, runOnPage: RunWorkers): Promise<void> {
     report = listener;
+    runWorkers = (kind, ports) => runOnPage(kind, transfer(ports, ports));
+    prover = new Prover(runWorkers);
     await initialization;
   },
 
