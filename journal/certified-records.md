@@ -40,6 +40,8 @@ A sync at the peak costs more than the whole budget of a wait: its query for not
 before its wait, because the stream starts at the checkpoint of its issuing. `request --wait` keeps its final sync, because its exit
 status must count a payment that the records miss. An application that syncs on its own schedule uses `watch_request`.
 
+[deferred-checkpoints.md](deferred-checkpoints.md) later removed most verifications, and the final sync of a new sale.
+
 ## What got worse
 
 Polls rotated through all tags over a window of 30 epochs, and so found an invoice of another device within about 20 epochs. A

@@ -25,6 +25,8 @@ generator, in memory-backed directories, at optimization level 2. Three runs, wi
 
 ## The generator's cost with certified records
 
+[deferred-checkpoints.md](deferred-checkpoints.md) has replaced this design. Its certificates had P-384 keys, not the P-256 keys that we assumed.
+
 The target is missed. A waiting wallet verifies and stores about 75 checkpoints, so that its next request cannot show which of them held its payment.
 One profile, which also had a final sync for each wait, gave Poseidon 39%, Ed25519 17%, allocation and copying 9%, the kernel 6%, SQLite 6% and TLS 3%.
 

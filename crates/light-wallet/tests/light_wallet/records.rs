@@ -127,21 +127,19 @@ async fn wait_survives_the_failure_of_each_operator() {
 
 #[tokio::test(start_paused = true)]
 async fn silent_operator_delays_a_new_wait_only_once() {
-    for operator_index in 0..5 {
+    for offset in 0..5 {
         let world = World::start().await;
         let phone = world.create_wallet().await;
-        world.set_fault(operator_index, Some(Fault::Silent));
+        phone.issue_request(Invoice).await;
+        let entry_index = world.take_calls().last().unwrap().operator_index;
+        world.set_fault((entry_index + offset) % 5, Some(Fault::Silent));
         let started_at = Instant::now();
         let (entry, invoice) = phone.issue_entry(Invoice, None).await.unwrap();
         world.save_income(REMOTE_SHARD, &invoice, 50);
         let duration = (EPOCH * 5 / 2).saturating_sub(started_at.elapsed());
         let watch = phone.watch_request(entry.id.parse().unwrap(), duration, |_| {});
         let outcome = watch.await.unwrap().outcome;
-        assert_eq!(
-            outcome,
-            Some(Outcome::Paid),
-            "operator_index={operator_index}"
-        );
+        assert_eq!(outcome, Some(Outcome::Paid), "offset={offset}");
     }
 }
 
