@@ -30,6 +30,6 @@ A stopped zone signs a record that names the root's too. That dates the evidence
 
 A shard's recovery needs a running root, and takes about one epoch longer. The order of several recoveries is reversed.
 
-`a_zone_cites_no_abandoned_block_of_a_shard_that_was_silent_during_its_recovery` runs the first loss on production nodes. If the zone's
-acceptance suffices, the shard resumes and the zone cites its abandoned branch. The exhaustive model has no loss of a citing chain, so these
-rules are tested, not modelled.
+`a_zone_cites_no_abandoned_block_of_a_shard_that_was_silent_during_its_recovery` runs the first loss on production nodes. The zone
+does cite the old branch, so the shard must not have resumed. The model in [zone-signatures.md](zone-signatures.md) finds an abandoned batch if the zone's
+acceptance suffices, or if the root or the zone does not inherit the record. The second loss is tested, not modelled.

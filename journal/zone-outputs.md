@@ -69,7 +69,7 @@ are p50 and p99 in ms from a shard's block until a root node could seal it, in t
 **Signatures are faster in every condition that either design sustains.** The whole transfer gains less, because it also waits for a seal. A Monte Carlo
 model of 64 shards, which measures nothing, gives a p99 of 404 against 475 ms with steps of 45 ms, and 678 against 793 with steps of 75.
 
-Blocks were kept because signatures were not finished, and not because they are better. Signatures change who accepts a shard's recovery record, and the
+[zone-signatures.md](zone-signatures.md) has what was built later, in place of the plan below. Blocks were kept because signatures were not finished, and not because they are better. Signatures change who accepts a shard's recovery record, and the
 model check needed six further rules for that. The batch store serves both designs. The remaining steps, each of which leaves the ledger correct:
 
 1. Add the statement, with both last records, and let root nodes collect quorums that nothing uses yet. Sync each batch at once, not when a block cites it.

@@ -1,46 +1,66 @@
-# Leaderless zone signatures
+# Zone signatures
 
-No node implements this design. [zone-outputs.md](zone-outputs.md) compares it with zone blocks, and has the remaining steps.
+## The problem
 
-## Design
+A transfer waited for its zone's consensus. At full size the root cited a zone block 143 ms after its proposal, of a cross-shard p50 of 543 ms.
+In simulated time, a root node could seal a batch after 30 ms at p99 with 7 signatures, and after 141 with a zone block
+([zone-outputs.md](zone-outputs.md)). With a slow seat that was 128 against 759.
 
-A zone node signs a *statement* for every shard block that it has verified and synced: the shard's status, and a prefix hash of its batch
-headers. It sends that to all root nodes. A seal includes each shard's highest statement with 7 signers, and certifies the shard's *cursor*,
-which is that status and prefix. Zone blocks remain, once in each epoch, but no transfer waits for them.
+## Options
+
+| Option | Result |
+|---|---|
+| Only statements, each with a prefix hash of the shard's batches, and one zone block in each epoch | Model-checked, and not built. It needs prefixes in the root's state, repeated statements, seats that restart from the root's cursor, and rules for the upgrade and for key changes. Commit 5280573 has its model and its 12 rules |
+| Root voters hear unsigned acknowledgements from the seats | A faulty seat could answer only the leader and so stall the root's view, and the audit could verify nothing |
+| A seat refuses a zone block that conflicts with a batch which it has signed | A captured shard that splits the seats would stop the whole zone |
+| **A statement for each batch races the zone's block** | **Chosen** (rules REPORT-6 and REPORT-7) |
+
+The zone's blocks stay as they were, so the old path is not deleted. It is the archive, and the only handling that a lost message, a backlog, an upgrade or a
+key change needs. One certificate covers a whole backlog, which replaces the prefix. The bound against Byzantine leaders is unchanged for the same reason.
+
+Three details:
+
+- The root accepts the records of shards ([root-resumes-first.md](root-resumes-first.md)). Otherwise a record could abandon a batch that only the root has cited.
+- A statement names the view of the block's *certificate*, for the reason in [recovery-records.md](recovery-records.md). Seats with different certificates do not match, and the batch waits for its zone block.
+- A root node verifies signatures on arrival and caches them, because a seal of 64 shards has 448.
 
 ## Model check
 
-`crates/ledger/tests/rules/zone_signature_model.rs` explores every state of a zone with 4 seats, of which one is Byzantine, under Byzantine
-root leaders and arbitrary delays. It checks that a decided batch is valid, decided once, not abandoned, and held by two correct seats less
-the lost disks. From every state it also checks that the correct seats alone can get the newest block sealed.
+`crates/ledger/tests/rules/zone_signature_model.rs` has 4 seats, of which one is Byzantine, and one batch in two versions. With a shard's record and a loss of both the
+zone's and the root's last blocks, its 484,198 states are safe. So is a fork by a captured shard. Each of 10 rules fails when it is removed.
+Not modelled: key changes, liveness, and a fork beside those losses.
 
-The first design was written before recovery records existed, and **it is unsafe beside them**. The rules in bold were added for that.
+## Measurements
 
-| Rule | Without it |
-|---|---|
-| A seat verifies the certificate and the outputs | A forged batch is decided |
-| It syncs before it signs, and holds every unsealed batch of the prefix | A decided batch lacks copies |
-| The root needs a quorum, and recomputes the prefix from the headers in its block | The same |
-| The root checks the batch order | A batch is decided twice |
-| A seat that does not continue a sealed cursor restarts from it | A fork stalls the shard for ever |
-| After the upgrade, a prefix starts at the root's cursor | Transfers in flight are never sealed |
-| The root counts only its recorded keys | A leaked old key replaces a copy |
-| **The root accepts a shard's record, and refuses one that omits a sealed batch** | The zone alone accepts it, and the root then seals an old quorum. The payee is paid and the burn is undone |
-| **A statement names its block's last record** | The same: a status has no view, so the root cannot tell the branches apart |
-| **A seat drops its unsealed batches when a block names a newer record** | Reports skip blocks, so a prefix joins an abandoned batch to a block of the new branch |
-| **A statement names the root's last record** | Seats restart from the new branch's cursor and delete batches, for which an old quorum is still valid |
-| **A record of the root repeats the acceptances and key changes in its abandoned blocks** | An abandoned batch is sealed, or a leaked key counts again |
+`shardnote-bench parents` on loopback at optimization level 2, with mock shards and no proofs. Each entry is ONE run of 8 to 15 s, with the p50 and p99
+in ms until a client has the seal. The other cores and the disk were saturated by builds. "After" has the statements and one task for each shard.
 
-| Faults in one run | States | Result |
-|---|---|---|
-| Fork, lost or rolled-back disk, key change | 129,086 | Safe and live |
-| Shard record, lost or rolled-back disk, key change | 50,053 | The same |
-| Fork, root record | 618,970 | The same |
-| Shard record, root record | 4,261,351 | The same |
-| Upgrade, lost or rolled-back disk, root record, key change | 556,055 | The same |
+| Condition | Before | After | Cores of a node |
+|---|---|---|---|
+| Healthy zone, 15,300/s | 101, 180 | 92, 416 | 0.50, then 0.58 |
+| 7 seats, one paused for 180 of every 210 ms, 15,300/s | Falls behind | 192, 489 | |
+| The same, while the cores were probably shared | Falls behind | Falls behind | |
+| 7 seats, one limited to 0.12 cores, 2,500/s | 523, 1,066 | 428, 877 | |
+| Root, 64 shards, 20,000/s | 87, 457 | 241, 474 | 0.18, then 0.44 |
+| Root, 128 shards, 40,000/s | | 117, 255 | 0.91 |
 
-One wrong guess was in the model itself: it compared a seat's batches with a sealed cursor by inclusion, and reported a stall. A seat that
-is wiped at the upgrade computes another prefix for the same batches, so a seat must compare the prefix at the cursor's height.
+The last transfers of a run are too few for a seal and wait 500 ms, which probably explains a p99 near that. In the two runs with the paused seat, the zone's block took
+319 and 671 ms, and 3,591 at p50, so the statements' own gain there was 127 and 182 ms, and 1,327 at p50.
 
-Not modelled: all faults in one run, quotas, time, blocks without a batch, and a second record of one chain. A captured shard may still
-split the seats, which stalls only that shard.
+**The gain of a healthy network is not measured.** Loopback has no delay, and a zone's step takes only 30 ms there. The root's rows are not comparable in latency,
+because mock zones now deliver each block one interval after its statements. The p50 of 241 ms is unexplained: that root node pulled 219 reports, so
+the mocks or the root were late. Commit feaf821 compares both paths in simulated time, also under packet loss and Byzantine leaders. It was too slow to finish on a busy machine.
+
+The costs are certain: 2.5 times the root's CPU, 15 to 30% more on a zone node, and a seal of 64 shards that grows from about 29 to 52 kB (derived). Under packet loss
+with CUBIC, that size may cancel the gain.
+
+## One task for each child chain
+
+One task checked the reports of all 8 shards in turn, and waited for another thread for each. With a seat that is paused for 180 of every 210 ms, the zone fell behind at
+2,500 transfers/s in simulated time. With a task for each shard and without statements, it sealed 20,000/s at a p50 of 439 and a p99 of 683 ms, in one seed.
+
+At full size, two zones stalled beside a paused seat whose host also lost half its time to other guests. That was not reproduced. The old code kept up at 2,500/s with a
+seat that had 0.10 cores, and fell behind only at 0.07. So the cause is probably the wake-up latency in that one task, and not the processor time. An imitation
+with busy loops slowed neither version.
+
+A profile of the old code at 2,500/s is flat: the kernel has 29%, certificates 11% and Poseidon 8%. A block costs about 10 ms, so fewer zone blocks would save most.
