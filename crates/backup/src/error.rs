@@ -22,6 +22,10 @@ pub enum BackupError {
     InUse { directory: PathBuf },
     #[error("the backup belongs to another network, with network_id={network_id}")]
     OtherNetwork { network_id: NetworkId },
+    #[error(
+        "the network file lacks the configuration that has added chain={chain}; use the backup's network.toml"
+    )]
+    UnknownChain { chain: ChainId },
     #[error("the backup has no restorable block of chain={chain}")]
     NoBlock { chain: ChainId },
     #[error(

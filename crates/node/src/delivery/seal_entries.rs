@@ -66,7 +66,10 @@ impl SealEntries {
         let (mut statements, mut arrival_times_ms) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
         for status in shards {
             let chain = ChainId::Shard(status.shard);
-            let zone = genesis.get_parent(chain).expect("the shard is listed");
+            // Only an unfinalized block may have added it.
+            let Some(zone) = genesis.get_parent(chain) else {
+                continue;
+            };
             let (branch, change) = (
                 state.header.get_cited_branch(chain),
                 state.get_cited_change(zone),
