@@ -38,6 +38,9 @@ async fn replace_key(shard: &mut Shard, index: u8) {
     }
     shard.start_nodes([index]).await;
     shard.wait_until_voting().await;
+    // The node's directory was empty, and beyond 256 blocks it installs a snapshot and backfills.
+    let has_history = |shard: &Shard| shard.get_chain(index).history().coverage().is_complete();
+    shard.run_load_until("a full history", has_history).await;
 }
 
 /// Rules SEAT-1 to SEAT-3.
