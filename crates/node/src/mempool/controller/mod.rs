@@ -21,7 +21,7 @@ use std::collections::BTreeMap;
 /// The limit of waiting bulk transactions while nothing has waited: six blocks of them.
 const MAX_BULK_LIMIT: usize = 384;
 /// The limit under any load, and so the share of bulk transactions beside saturating retail.
-const MIN_BULK_LIMIT: usize = 48;
+const MIN_BULK_LIMIT: usize = 72;
 /// A source that has lately sent less than the busiest one may exceed a short queue by up to this much.
 const SOURCE_RESERVE_PERCENT: u64 = 25;
 /// What remains of a source's recent count after each block.

@@ -68,6 +68,8 @@ pub(super) struct Stage {
     samples: VecDeque<Sample>,
     /// How many of the newest samples have left old work, or came while clients were refused.
     saturated_count: usize,
+    /// That of the newest sample.
+    remaining_age_ms: u64,
     /// In outputs per second, from `samples`.
     peak_rate: u64,
     steady_rate: Option<u64>,
@@ -88,6 +90,7 @@ impl Stage {
             tier,
             samples: VecDeque::from([Sample::default()]),
             saturated_count: 0,
+            remaining_age_ms: 0,
             peak_rate: 0,
             steady_rate: (tier == Tier::Shard).then_some(0),
             saturated_rate: None,
@@ -111,13 +114,16 @@ impl Stage {
             true => self.saturated_count + 1,
             false => 0,
         };
+        self.remaining_age_ms = progress.remaining_age_ms;
         self.latency_ms = (self.latency_ms + progress.latency_ms) / 2;
 
         let previous = *self.newest_sample();
         let elapsed_ms = now_ms.saturating_sub(previous.time_ms);
+        // Work that passes both parents in one message has no measured latency in the root.
+        let work_ms = (progress.latency_ms).max(convert_to_ms(timeouts.block_interval));
         let mut sample = Sample {
             time_ms: now_ms,
-            busy_ms: previous.busy_ms + elapsed_ms.min(progress.latency_ms),
+            busy_ms: previous.busy_ms + elapsed_ms.min(work_ms),
             output_count: previous.output_count + progress.output_count,
             ..Sample::default()
         };
@@ -224,6 +230,7 @@ impl Stage {
             Tier::Root => timeouts.high_age * 5 / 2,
         };
         let is_behind = self.saturated_count > 0
+            || self.remaining_age_ms > convert_to_ms(timeouts.surge_age)
             || now_ms < self.hold_end_ms
             || age_ms > convert_to_ms(high_age);
         // Without a time at which a parent kept up, its rate says nothing about the earlier load.

@@ -11,8 +11,8 @@ const ONSET_MS: u64 = 5000;
 const RUN_MS: u64 = 90_000;
 /// The payments per second that the bottleneck passes. The other tiers pass everything.
 const CAPACITY: usize = 1000;
-/// A transfer that is decided later than this may miss its 3 epochs.
-const MAX_DELAY_MS: u64 = 2600;
+/// From admission until the root's decision, which includes a block of each tier.
+const MAX_DELAY_MS: u64 = 2200;
 const RETAIL: Request = create_request(0, false);
 
 const fn create_request(operator_index: u16, is_bulk: bool) -> Request {
@@ -166,6 +166,7 @@ fn overload_keeps_the_throughput_and_makes_no_transaction_late() {
         ([50, 200], [100, 100]),
         ([0, 300], [100, 100]),
         ([90, 300], [100, 100]),
+        ([20, 400], [100, 100]),
         ([150, 150], [200, 100]),
     ];
     for (tier, max_steady_delay_ms) in TIERS.into_iter().zip([1100, 1400, 1800]) {
@@ -314,7 +315,7 @@ fn no_class_or_gateway_starves_another() {
     // The second flow; the offered and the least accepted rates of both, in percent of the capacity.
     let rows = [
         (create_request(0, true), [40, 100], [40, 55]),
-        (create_request(0, true), [150, 50], [80, 5]),
+        (create_request(0, true), [150, 50], [80, 10]),
         (create_request(1, false), [1000, 30], [65, 27]),
         (create_request(1, false), [1000, 100], [40, 33]),
     ];
@@ -377,7 +378,7 @@ fn bulk_limit_shrinks_with_the_wait_of_either_class_but_never_to_zero() {
         output_count: 0,
         wait_ms,
     };
-    let rows = [(0, 0, 384), (400, 0, 192), (100, 600, 96), (9000, 9000, 48)];
+    let rows = [(0, 0, 384), (400, 0, 192), (100, 600, 96), (9000, 9000, 72)];
     for (retail_wait_ms, bulk_wait_ms, limit) in rows {
         let results = [limit - 1, limit].map(|count| {
             let waiting = ByClass {
