@@ -52,10 +52,28 @@ The gateway had its own cores, and 7,500/s were offered. The rows accumulate.
 | **A deadline less the measured latencies of the later stages** | **Chosen.** It does not depend on block sizes or triggers |
 | Return to the full delay as soon as refusals pause | In the model, a load of 105% refilled the queue to 2.5 s between refusals. The delay now grows back slowly |
 
-The earlier model had a jump to 4 times the capacity, with finer batches. In the present one that takes 2.7 s on a zone and 3.3 s on the
-root, and a fall of a parent's capacity to a third of the load takes 4.7 to 4.9 s (with the deadline of 2.3 s). Four slow blocks cannot
-be told from faulty leaders, so these are limits of the design, and no test has them. With the deadline of 2 s, a zone that passes only 61% of its
-load for 2.7 s is refused in the model; the test has 72%.
+A fall of a parent's capacity to a third of the load takes 4.7 to 4.9 s in the model. Four slow blocks cannot be told from faulty leaders, so
+that is a limit of the design, and no test has it. With the deadline of 2 s, a zone that passes only 61% of its load for 2.7 s is refused in
+the model; the test has 72%.
+
+The controller first failed the tests of its predecessor, which were weakened. Three changes restore them, each measured alone in the model:
+
+| Change | Before | After |
+|---|---|---|
+| The surge limit applies once a block leaves work of 0.25 s, not 0.4 s | A jump to 4 times the capacity: 2,690 ms on a zone, 3,290 on the root | 1,790 and 2,090 ms |
+| A block counts as at least 60 ms of work. A root that decides in the zone's message had no latency, and so a huge peak rate | That jump in the predecessor's model: 5,000 ms | 2,000 ms |
+| At least 72 bulk transactions may wait, not 48 | Bulk gets 7% of a saturated shard | 10% |
+
+A load of 105% still builds a queue of 2.2 s before its first refusal, where the predecessor held 1.4 s on a zone. That is the purpose of the deadline.
+
+## Three times the capacity
+
+With 7,500/s for 10 s, the nodes on 6 cores, the gateway on 2 and the generator on 8, and stores in memory:
+
+| Build | Settled/s | Late | Slowest (ms) | p99 until a refusal (ms) |
+|---|---|---|---|---|
+| 5280573 | 1,930 | 0 | 2,711 | 521 |
+| With these changes and [lazy batches](node-cpu.md) | 1,730; 1,755; 1,649 | 0; 0; 0 | 2,208; 2,174; 2,670 | 521; 520; 521 |
 
 ## Not solved
 
@@ -65,17 +83,3 @@ With the gateway on the nodes' cores, 37,330 and 40,318 transfers were still lat
   generator saw no blocks, and submitted 250,000 copies again. That recovery has since become parallel, and the run was not repeated.
 - The generator's connection held 3.6 MB of unread bytes. Shedding counts from the first read, so it misses the time before the
   connection's task runs. A timestamp from the kernel would show that time. The gain of shedding was not measured by itself.
-
-## Lazy batches
-
-Commit be3569b, on the branch `admission-lazy-batches`, verifies gossip and backup copies after 80 ms instead of 20, and a leader verifies them before it proposes.
-At 313/s for each shard, alternating:
-
-| | Batches of a node | Cores of a shard node | Saved, p50 |
-|---|---|---|---|
-| Before the controller | | 0.270; 0.270 | 85; 86 ms |
-| With it, and one digest for each queued transaction | 405; 388 | 0.269; 0.264 | 86; 89 ms |
-| Lazy | 252; 248 | **0.244; 0.242** | **70; 72 ms** |
-
-It is left out because `evicts_conflicts_overdrafts_and_expired_transactions` fails with it: 7 nodes instead of 10 hold a waiting debit. The
-others probably verify it after the block that lowers its balance. The Byzantine leader tests have not run on it.
