@@ -13,6 +13,6 @@ branch. On the merged code, 4 of 1,375 tests in simulated time or without a devn
 The last two fixes were not measured on real processes. The shorter wait can add requests for parts that gossip would have brought.
 
 Before that merge, `replaced_keys_vote_and_their_certificates_name_their_changes` failed at 55d79a8 with "a full history", and seed 11's
-test failed too. The first passes on the merged code, and with 16 other seeds. The replaced node starts about 250 blocks behind, and
+test failed too. The first passes on the merged code, and with 32 other seeds. The replaced node starts about 250 blocks behind, and
 beyond 256 it installs a snapshot. The test then stopped three peers and expected a full history 2 s later, before the backfill had ended.
 With 800 ms of load for each restart instead of 700 it failed in 2 of 2 seeds. It now waits for the backfill before it stops the peers.
