@@ -36,6 +36,14 @@ pub(super) struct BatchSchedule {
 }
 
 impl BatchSchedule {
+    /// Records the start of a batch, and returns by how long `lazy_interval` has deferred it.
+    fn start_batch(&mut self, now_ms: u64, timeouts: &Timeouts) -> u64 {
+        let elapsed_ms = now_ms.saturating_sub(std::mem::replace(&mut self.last_start_ms, now_ms));
+        let interval_ms = self.lazy_interval.map_or(0, convert_to_ms);
+        self.lazy_interval.take_if(|_| elapsed_ms >= interval_ms);
+        (elapsed_ms.min(interval_ms)).saturating_sub(convert_to_ms(timeouts.verification_interval))
+    }
+
     /// Returns `None` while nothing is queued. An idle node adds no delay, and a busy one shares the
     /// fixed cost of a batch.
     fn get_start_ms(&self, timeouts: &Timeouts) -> Option<u64> {
@@ -124,15 +132,10 @@ impl Mempool {
         let (now_ms, timeouts) = ((self.get_time_ms)(), self.timing.timeouts());
         let batch = self.queue.lock().take_batch(now_ms, &timeouts);
         self.refuse_overdue(now_ms);
-        self.change_schedule(|schedule| {
-            let elapsed = Duration::from_millis(now_ms.saturating_sub(schedule.last_start_ms));
-            schedule
-                .lazy_interval
-                .take_if(|interval| elapsed >= *interval);
-            schedule.last_start_ms = now_ms;
-        });
+        let mut lazy_ms = 0;
+        self.change_schedule(|schedule| lazy_ms = schedule.start_batch(now_ms, &timeouts));
         if !batch.is_empty() {
-            self.admit_batch(batch);
+            self.admit_batch(batch, lazy_ms);
         }
     }
 }
