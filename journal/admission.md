@@ -75,6 +75,9 @@ With 7,500/s for 10 s, the nodes on 6 cores, the gateway on 2 and the generator 
 | 5280573 | 1,930 | 0 | 2,711 | 521 |
 | With these changes and [lazy batches](node-cpu.md) | 1,730; 1,755; 1,649 | 0; 0; 0 | 2,208; 2,174; 2,670 | 521; 520; 521 |
 
+Two more alternating pairs settled 2,093 and 2,210 a second before, and 1,942 and 2,017 after, with none late. The probable cause of that loss is
+that backup copies were answered later, so a node now defers nothing after a block of 128 transactions. That correction was not measured.
+
 ## Not solved
 
 With the gateway on the nodes' cores, 37,330 and 40,318 transfers were still late at 9,000 and 10,000/s, by up to 17 s. Two queues remained:

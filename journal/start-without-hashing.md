@@ -32,8 +32,8 @@ contents, so the state files of another store or of a diverged copy passed. A te
 | A chain of random ids under one key, checked against the journal | fjall flushes the replayed journal during the open. After a crash the hole is inside the files, and invisible |
 | **Each batch inserts a random key and deletes the previous one** | **Chosen.** A hole or a foreign batch leaves a second key for good, and the check reads no journal |
 
-A chain starts in a file that no journal can restore, so an empty table fails too. The deletions are weak tombstones, which a flush drops
-with their values; ordinary ones would stay until the bottom level, and each start would scan them. `store/tests/mixed_files.rs` mixes the
+A chain starts in a file that no journal can restore, so an empty table fails too. The deletions are weak tombstones, which a flush or the
+next compaction drops with their values; ordinary ones would stay until the bottom level, and each start would scan them. `store/tests/mixed_files.rs` mixes the
 files of old, foreign and diverged copies. A new node also labeled a state table that it had not written; now only a load test's does.
 
 ## What is weaker

@@ -197,3 +197,21 @@ fn an_open_finds_a_verified_file_that_was_replaced_or_modified() {
         assert!(!is_unverified(&FjallStore::open(directory.path()).unwrap()));
     }
 }
+
+/// Each open scans the links, so their number must not grow with that of the blocks.
+#[test]
+fn a_flush_drops_the_replaced_links() {
+    let directory = tempfile::tempdir().unwrap();
+    let store = FjallStore::open(directory.path()).unwrap();
+    for _ in 0..25_000 {
+        let mut batch = WriteBatch::new();
+        batch.put(Table::Metadata, STATE_LABEL_KEY, []);
+        store.write(batch, Durability::Buffered).unwrap();
+        drop(store.create_snapshot());
+    }
+    store.flush_table(Table::State).unwrap();
+    let files = store.list_state_levels().concat();
+    let entry_count: u64 = files.iter().map(|file| file.entry_count).sum();
+    // fjall raises its watermark after every 10,000 snapshots, and compaction drops the newer links.
+    assert!(entry_count < 15_000, "entry_count={entry_count}");
+}
