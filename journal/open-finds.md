@@ -18,5 +18,4 @@ Models that tested or fixed the product found these.
 | An invoice with `--expires-in` that is issued while its shard's clock is behind becomes `unpaid` later by that error | On real processes |
 | `replay_asks_each_slow_source_once` accepts 2 senders instead of 3. The third is not asked even with equal or newer statuses, for an unknown cause | In simulated time |
 | With 3 nodes down and a slow seat in the root, a simulated transfer took 4.8 s, before timeouts were changed for slow seats | Once, in simulated time |
-| `…stops_pulling` counts pulls only after the first batch. No second reader has checked that | By its author |
 | `shardnote-bench load` exits with 0 although a member payment has failed. The failure is in `member_path.failures` | By reading |
