@@ -21,7 +21,7 @@ test("the words bring back names, wage codes and sales, and the export adds up i
   await devnet.payWage(bakeryCode, "100", "May");
   await member.createInvoice("5", "=Tea");
   const invoice = decodeURIComponent((await member.copySharedText("Share a link")).split("/pay/")[1] ?? "");
-  await devnet.runCommand("wallet --dir employer send --to", invoice);
+  await devnet.runCommand("wallet --dir employer send --allow-delay --to", invoice);
   await member.expectBalance("105.00");
 
   await test.step("a payment backs up a name for free", async () => {

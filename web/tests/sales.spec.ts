@@ -38,7 +38,7 @@ test("a vendor finds an unpaid invoice again, sees it expire, and is told of a s
   await customer.tapControl("Pay 5.01");
   await vendor.expectHeading("Paid");
   await devnet.runCommand(
-    "wallet --dir employer send --to",
+    "wallet --dir employer send --allow-delay --to",
     decodeURIComponent(link.split("/pay/")[1] ?? ""),
   );
   await vendor.expectHeading("Paid 2 times");
