@@ -17,8 +17,8 @@ Floating-point SIMD limbs, GLV and WebGPU were not built.
 
 ## Workers and memory
 
-Shared memory needs unstable compiler flags and two headers from the host, so the workers share none. One worker holds the key and
-cuts the proof into segments of at most 5 MiB of points. The others hold one segment at a time and take its windows from a queue.
+Shared memory needs unstable compiler flags and two headers from the host, so the workers share none. One worker
+cuts the proof into segments of a few MiB of points. The others hold one segment at a time and take its windows from a queue.
 
 | How a segment reaches a worker; the renderer's peak in MiB, without the wallet | 10 `pay` proofs | 3 `sweep` proofs |
 |---|---|---|
@@ -28,9 +28,29 @@ cuts the proof into segments of at most 5 MiB of points. The others hold one seg
 
 The wrong guess was that detaching a buffer frees it at once.
 
-**The whole wallet misses the memory limit in a sweep:** its renderer peaked at 603 MiB while it downloaded the 43 MB `sweep` key
-and proved with it. That path holds several copies of the key. A benchmark at 8c402dd showed that a series of
-payments misses the limit too.
+That first design kept the key in the primary worker, and the whole wallet peaked at 603 MiB in a sweep. A script that made 7 payments
+and then one of the sweep shape showed where. Each row is one run, in MiB; about 135 of each figure are Chromium's own mapped files.
+
+| Cumulative change | Key loaded | 3 payments | 4 more by camera | Sweep |
+|---|---|---|---|---|
+| None | 342 | 390 | 499 | 713 |
+| The download is hashed as it arrives, and each worker reads its points from the key's `Blob` through one buffer. The camera's decoder reuses its buffers | 296 | 367 | 456 | 525 |
+| The decoder is not cleared after a scan, and Playwright no longer makes the renderer keep each response | 296 | 351 | 378 | 378 |
+
+The last row mixes a fix with a correction of the measurement, so the earlier rows overstate what a member's browser needs. Clearing the decoder
+had committed its buffers for the largest possible frame.
+
+The full benchmark then peaked at 389 MiB in 50 payments and 401 MiB in their merge. Segments were therefore cut from 5 to 3 MiB. With all
+changes the prover alone needs 241 MiB for `pay` and 300 MiB for `sweep`, instead of 297 and 389. The whole wallet was not measured again.
+
+The time of the new design is not established. On cores that other work saturated, 30 proofs took 0.70 to 3.7 s and snarkjs 4.8 to 7.1 s. On one
+core a proof took 2.1 to 3.1 s. The table below is that of the first design.
+
+## Workers in Firefox
+
+The wallet's worker first started the prover's workers itself. On a loaded machine Firefox 153 then stopped running it in 3 of 15 restores,
+after it had requested one or two of the four scripts. The cause within Firefox is unknown. The page now starts all workers and hands over
+their ports, and 15 of 15 restores passed.
 
 ## Result
 
