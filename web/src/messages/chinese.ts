@@ -179,6 +179,8 @@ export const chinese: Messages = {
   movingHelp: "请保持钱包打开。关闭后，下次打开时会继续转移。",
   formatMoved: (amount) => `已转移 ${amount}`,
   movedHelp: "只有新的助记词能花这些钱。以后付到旧收款码的钱，这部手机也会转移过来。",
+  nothingMoved: "没有可转移的钱",
+  nothingMovedHelp: "旧钱包的余额不超过一笔手续费。如果本应还有钱，说明已被他人花掉。",
   moveUnfinished: "尚未完成",
   moveUnfinishedHelp: "旧钱包里可能还有钱。这部手机会继续尝试转移。",
   oldPayers: "需要新收款码的付款方",

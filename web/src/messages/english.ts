@@ -193,6 +193,9 @@ export const english = {
   movingHelp: "Keep the wallet open. If you close it, the move continues when you open it again.",
   formatMoved: (amount: string) => `Moved ${amount}`,
   movedHelp: "Only your new words can spend it. This phone also forwards later payments to your old codes.",
+  nothingMoved: "Nothing moved",
+  nothingMovedHelp:
+    "The old wallet had no more than a fee. If it should have had more, someone else has spent it.",
   moveUnfinished: "Not finished",
   moveUnfinishedHelp: "Your old wallet may still hold money. This phone keeps trying to move it.",
   oldPayers: "Payers who need a new code",

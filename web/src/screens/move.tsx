@@ -96,6 +96,8 @@ function MoveBanner({ status: { moved, failure, isRunning } }: { status: MoveSta
     );
   }
   if (!moved) return <ResultBanner icon="clock" title={text.moving} help={text.movingHelp} />;
+  if (moved === "0.00")
+    return <ResultBanner icon="warning" title={text.nothingMoved} help={text.nothingMovedHelp} />;
   return <ResultBanner icon="check" title={text.formatMoved(formatAmount(moved))} help={text.movedHelp} />;
 }
 
