@@ -30,8 +30,24 @@ All at optimization level 2, on a machine that other builds shared.
   pay members of the new shards, a zone's node starts again from an empty directory, and the audit passes.
 - The simulation adds chains among its other faults in every second group of 48 seeds. The added shards have no members there.
 - With 3 s epochs, separate gateway roles and 2 ingest partitions, `devnet grow` from 2 to 4 shards took 17.9 s, until the new shards were active.
+- `shardnote-bench load --shards 2 --zones 1 --rate 300 --seconds 70`, with 1 s epochs and 3 nodes of each of the 4 committees killed after 5 s.
+  `devnet grow --shards 6 --zones 2` ran from about 13 s to 32 s. In one run, all 21,000 transfers settled, none was refused, and the checker found nothing.
+  The slowest took 1,970 ms in the windows of the growth, and 2,964 ms half a minute later, at a load average of about 250. All were between the old shards.
+
+## A restore can undo a configuration
+
+That is the one case in which the append-only list is wrong, because the root may then record another configuration with the same number.
+
+- Nodes that were restored with the later network file stored the undone configuration, and the root's recovery waited for a shard that did not exist.
+  `restore` now refuses such a file.
+- An audit that restarted from the genesis reported the new configuration as a violation. It now restarts with a new `Genesis`.
+  It still needs a network file without the undone configuration, and a record that abandons a block that it has verified.
 
 ## Not built
 
 - Changes of the fee, a treasury key, the gateway operators and the protocol version. Each needs a rule for the transactions in flight at the change.
 - The load generator places no members on added shards.
+- The root's recovery needs the acceptance of a pending shard, which may have minted a seal without a report yet. After the loss of every disk,
+  the nodes of such a shard must be initialized again. The fix is a record that retires the chains that the root has never cited.
+- Not tested: the web wallet across a growth, a network that commit 9e9d0dd wrote, and more than 6 shards.
+- `wallet create --shard PENDING` reports unreachable gateways. A wallet whose network file has an undone configuration prints a lag of `u64::MAX`.

@@ -94,6 +94,10 @@ impl Workspace<'_> {
         self.write_value(CONFIGURATIONS_KEY, &configurations)
     }
 
+    pub fn delete_configurations(&self) -> Result<(), StoreError> {
+        self.write_value(CONFIGURATIONS_KEY, &Vec::<Configuration>::new())
+    }
+
     pub fn read_chain(&self, chain: ChainId) -> Result<Option<VerifiedChain>, StoreError> {
         self.read_value(&build_chain_key(chain))
     }

@@ -114,6 +114,43 @@ impl<'a> Backup<'a> {
         &self.manifest
     }
 
+    /// Returns the chains that a known configuration has added, and of which the backup has no entry.
+    pub fn list_pending_chains(&self) -> Vec<ChainId> {
+        let chains = self.committees.genesis().list_chains();
+        Vec::from_iter(chains.filter(|chain| !self.manifest.chains.contains_key(chain)))
+    }
+
+    /// Fails if a node of `chain` cannot continue from this backup with the known configurations. A node
+    /// stores them, and the root's recovery would wait for the chains of one that the restore undoes.
+    pub fn check_configurations(&self, chain: ChainId) -> Result<(), BackupError> {
+        let known_number = self.committees.genesis().newest_stamp().number;
+        if known_number > 0 {
+            let number = self.read_configuration_number()?;
+            if known_number > number {
+                return Err(BackupError::LaterConfiguration { number });
+            }
+        }
+        match self.list_pending_chains().contains(&chain) {
+            true => Err(BackupError::PendingChain { chain }),
+            false => Ok(()),
+        }
+    }
+
+    /// Returns the number in the stamp of the root's restore point.
+    fn read_configuration_number(&self) -> Result<u64, BackupError> {
+        let chain = ChainId::Root;
+        let height =
+            (self.manifest.chains.get(&chain)).map_or(0, |entry| entry.restore_point.height);
+        let span = (self.list_spans(chain, &mut Vec::new()).into_iter())
+            .find(|span| (span.first_height..=span.last_height).contains(&height))
+            .ok_or(BackupError::NoBlock { chain })?;
+        let segments = self.read_span(chain, &span)?;
+        (segments.iter().flat_map(|segment| &segment.blocks))
+            .find(|block| block.header.height == height)
+            .map(|block| block.header.configuration_number())
+            .ok_or(BackupError::MissingBlock { chain, height })
+    }
+
     /// Fills the empty `store` with the entries of `chain` at its restore point. A `history` receives all
     /// blocks up to it; without one, the blocks before the snapshot are not read.
     pub fn restore_chain(

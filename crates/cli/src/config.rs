@@ -106,7 +106,11 @@ impl NetworkArguments {
     async fn update_network_file(&self) -> Result<Report> {
         let (network, root) = self.connect_to_root()?;
         let file_number = network.genesis.newest_stamp().number;
-        root.fetch_configurations().await?;
+        let root_number = root.fetch_configurations().await?;
+        ensure!(
+            root_number >= file_number,
+            "the network file has configuration number={file_number}, and the root shows only root_number={root_number}; if a restore has undone it, remove it from the file"
+        );
         let (genesis, stamp) = (&network.genesis, network.genesis.newest_stamp());
         if stamp.number > file_number {
             write_toml(&self.network_file, &network)?;

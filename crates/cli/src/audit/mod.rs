@@ -19,8 +19,8 @@ use clap::Args;
 use indicatif::ProgressBar;
 use serde_json::json;
 use shardnote_audit::{
-    AuditOptions, AuditReport, BlockSource, GatewaySource, ReportObserver, audit_network,
-    follow_network,
+    AuditError, AuditOptions, AuditReport, BlockSource, GatewaySource, ReportObserver,
+    audit_network, follow_network,
 };
 use shardnote_command::{
     block_on, cancel_on_signal,
@@ -30,7 +30,11 @@ use shardnote_command::{
     wait_for_signal,
 };
 use shardnote_protocol::{
-    chain::ShardId, committee_tracker::CommitteeTracker, genesis::NetworkKind, network::Network,
+    chain::ShardId,
+    committee_tracker::CommitteeTracker,
+    genesis::{Genesis, NetworkKind},
+    network::Network,
+    recovery::RecordSummary,
 };
 use shardnote_store::FjallStore;
 use tempfile::TempDir;
@@ -215,22 +219,47 @@ async fn run_follower(
     tokio::task::spawn_blocking(task).await?
 }
 
+/// Starts again from the configurations of `network` whenever a recovery record may have undone a later one.
 fn audit_through_gateways(
     network: &Network,
+    settings: &AuditSettings,
+    store: &FjallStore,
+    runtime: &Handle,
+    mut observer: Option<ReportObserver<'_>>,
+) -> Result<AuditReport> {
+    let mut records: Vec<RecordSummary> = Vec::new();
+    loop {
+        let genesis = Arc::new(Genesis::clone(&network.genesis));
+        let committees = CommitteeTracker::new(genesis, &network.key_changes);
+        for record in &records {
+            committees.adopt_record(record);
+        }
+        let observer = (observer.as_mut()).map(|observer| &mut **observer as ReportObserver<'_>);
+        let result =
+            audit_with_committees(network, &committees, settings, store, runtime, observer);
+        match result.as_ref().err().and_then(anyhow::Error::downcast_ref) {
+            Some(AuditError::StaleConfigurations { record }) => records.push((**record).clone()),
+            _ => return result,
+        }
+    }
+}
+
+fn audit_with_committees(
+    network: &Network,
+    committees: &CommitteeTracker,
     settings: &AuditSettings,
     store: &FjallStore,
     runtime: &Handle,
     observer: Option<ReportObserver<'_>>,
 ) -> Result<AuditReport> {
     let genesis = &network.genesis;
-    let committees = CommitteeTracker::new(genesis.clone(), &network.key_changes);
     let connection = &settings.connection;
     let client_options = match observer {
         Some(_) => connection.build_options_with_timeout(FOLLOW_REQUEST_TIMEOUT)?,
         None => connection.build_client_options()?,
     };
     let gateways = connection.connect_to_gateways(network, |url| {
-        GatewaySource::new(url, &committees, &client_options, runtime)
+        GatewaySource::new(url, committees, &client_options, runtime)
     })?;
     let sources: Vec<_> = gateways
         .iter()
@@ -257,8 +286,8 @@ fn audit_through_gateways(
         },
     };
     let report = match observer {
-        Some(observer) => follow_network(&committees, &sources, store, &options, observer),
-        None => audit_network(&committees, &sources, store, &options),
+        Some(observer) => follow_network(committees, &sources, store, &options, observer),
+        None => audit_network(committees, &sources, store, &options),
     };
     spinner.finish_and_clear();
     Ok(report?)

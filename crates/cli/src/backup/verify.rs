@@ -71,7 +71,14 @@ impl VerifyCommand {
         problems.sort_unstable();
         problems.dedup();
 
-        let (mut json, summary) = describe_manifest(backup.manifest());
+        let (mut json, mut summary) = describe_manifest(backup.manifest());
+        let pending_chains = backup.list_pending_chains();
+        for chain in &pending_chains {
+            summary += &format!(
+                "\nIt has no block of the added chain {chain}. See \"Added chains\" in docs/backup.md before a restore."
+            );
+        }
+        json["pending_chains"] = serde_json::json!(pending_chains);
         let (is_ok, network_id) = (problems.is_empty(), network.genesis.id());
         let text = match is_ok {
             true => format!("Network {network_id}\n{summary}\nThe backup is intact."),

@@ -181,6 +181,15 @@ fn wallets_with_the_original_network_file_pay_across_a_growth_with_three_nodes_d
         6,
         "{verified}"
     );
+    assert_eq!(verified["pending_chains"], json!(["shard-3"]));
+    fs::copy(
+        root.join("backup/network.toml"),
+        root.join("node-0/network.toml"),
+    )
+    .unwrap();
+    let restore = "restore --from backup --config node-0/node.toml";
+    assert_error(root, restore, "node --initialize");
+    assert_error(root, &format!("{restore} --increment 0"), "has a later one");
     assert_error(
         root,
         "backup verify --from backup --network net/original.toml",
