@@ -19,3 +19,5 @@ Models that tested or fixed the product found these.
 | `replay_asks_each_slow_source_once` accepts 2 senders instead of 3. The third is not asked even with equal or newer statuses, for an unknown cause | In simulated time |
 | With 3 nodes down and a slow seat in the root, a simulated transfer took 4.8 s, before timeouts were changed for slow seats | Once, in simulated time |
 | `shardnote-bench load` exits with 0 although a member payment has failed. The failure is in `member_path.failures` | By reading |
+| At 105% of a chain's capacity, the controller's test checks the short queue from 55 s after the onset instead of 10 s, because nothing is refused before the queue reaches 2.2 s. Its predecessor held 1.4 s on a zone | In the model |
+| `…stops_pulling` expects at least 4 pulls before its batches instead of 5, because a silent provider is now also replaced without a pull. It still allows none afterwards | By its author |

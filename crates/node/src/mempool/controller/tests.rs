@@ -172,7 +172,9 @@ fn overload_keeps_the_throughput_and_makes_no_transaction_late() {
     for (tier, max_steady_delay_ms) in TIERS.into_iter().zip([1100, 1400, 1800]) {
         for (load, capacity) in rows {
             let outcome = run_retail_model(tier, create_step(load), create_step(capacity));
-            let delays_ms = [0, 60_000].map(|start_ms| outcome.get_max_delay_ms(start_ms));
+            // An excess of 5% needs 40 s to fill the queue up to the deadline, and is not refused before.
+            let steady_ms = ONSET_MS + if load[1] == 105 { 55_000 } else { 10_000 };
+            let delays_ms = [0, steady_ms].map(|start_ms| outcome.get_max_delay_ms(start_ms));
             let share = outcome.compute_share();
             assert!(
                 delays_ms[0] <= MAX_DELAY_MS && delays_ms[1] <= max_steady_delay_ms && share >= 99,
@@ -233,6 +235,19 @@ fn stall_refuses_nothing_and_its_catch_up_only_what_would_be_late() {
                 refusal_counts == [0, 0] && delay_ms <= MAX_DELAY_MS,
                 "{tier:?}, stall_ms={stall_ms}: refusal_counts={refusal_counts:?}, delay_ms={delay_ms}"
             );
+            // The rate that sets the window is a mean, and a failed view lowers it by up to a fifth.
+            let share_ms = if tier == Tier::Root { 1750 } else { 900 };
+            for (time_ms, _) in &outcome.refusals {
+                // A refused transaction would have waited behind the last admitted one.
+                let index =
+                    (outcome.admissions).partition_point(|(other_ms, _)| other_ms <= time_ms);
+                let (admission_ms, delay_ms) = outcome.admissions[index - 1];
+                let wait_ms = (admission_ms + delay_ms).saturating_sub(*time_ms);
+                assert!(
+                    wait_ms >= share_ms * 4 / 5,
+                    "{tier:?}, stall_ms={stall_ms}: refused at time_ms={time_ms} with wait_ms={wait_ms}"
+                );
+            }
         }
     }
 }
