@@ -69,3 +69,11 @@ shard minted the seal at 93 ms, and stored the mint after 75 ms. That is no fast
 For 30 s on an empty genesis, 95% settled, with a p50 of 852 ms. 119,105 were refused, and one generator fell 17 s behind and did not send 30,500. The
 limit was the hosts' CPU: five shard nodes of 0.50 cores, a parent and the tunnel left the busiest hosts 0.1 idle cores. 4% of the refusals with a cause
 named a zone, and none the root. The run says nothing about larger hosts.
+
+## Questions for the second run
+
+1. Does the site loss pass with a task for each shard's reports, and with zone signatures? On one machine the old
+   build kept up with a seat of 0.10 cores, so only hosts that lose time to steal can show whether the cause is gone.
+2. Do real wallets see `paid` at 64 shards, also while an operator is cut off? The gateway fixes have run only against mock shards.
+
+It has the same node hosts and generators. Each operator gets one ingest partition with two copies, and two serving machines.
