@@ -35,22 +35,29 @@ impl<'a> CitationChecker<'a> {
 
     /// Returns the first conflict of each pair of `chains`, whose blocks the store must hold. Deletes the
     /// digests that no later block may cite.
+    ///
+    /// `pairs` has each citing and cited chain of every configuration that `chains` know. A chain whose
+    /// audit has not reached a configuration may still cite any block of the chains that it adds.
     pub fn compare_citations(
         &mut self,
         chains: &BTreeMap<ChainId, ChainProgress>,
+        pairs: &[(ChainId, ChainId)],
     ) -> Result<Vec<Violation>, StoreError> {
+        let mut cited_heights: BTreeMap<_, _> = pairs.iter().map(|&pair| (pair, 0)).collect();
+        for (&chain, progress) in chains {
+            let heights = progress.list_cited_heights();
+            cited_heights.extend(heights.map(|(cited, height)| ((chain, cited), height)));
+        }
         let mut violations = Vec::new();
         let mut min_cited_heights = BTreeMap::new();
-        for (&chain, progress) in chains {
-            for (cited_chain, cited_height) in BTreeMap::from_iter(progress.list_cited_heights()) {
-                let Some(cited) = chains.get(&cited_chain).map(ChainProgress::header) else {
-                    continue;
-                };
-                let min_height = min_cited_heights.entry(cited_chain).or_insert(cited.height);
-                *min_height = cited_height.min(*min_height);
-                let conflict = self.compare_queue(chain, cited)?;
-                violations.extend(conflict.filter(|conflict| !violations.contains(conflict)));
-            }
+        for ((chain, cited_chain), cited_height) in cited_heights {
+            let Some(cited) = chains.get(&cited_chain).map(ChainProgress::header) else {
+                continue;
+            };
+            let min_height = min_cited_heights.entry(cited_chain).or_insert(cited.height);
+            *min_height = cited_height.min(*min_height);
+            let conflict = self.compare_queue(chain, cited)?;
+            violations.extend(conflict.filter(|conflict| !violations.contains(conflict)));
         }
         for (chain, min_height) in min_cited_heights {
             let [start_key, end_key] = [0, min_height].map(|bound| build_digests_key(chain, bound));

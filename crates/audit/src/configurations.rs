@@ -65,6 +65,19 @@ impl Context<'_> {
         Ok(())
     }
 
+    /// Returns the citing and the cited chain of each citation that the selected shards take part in.
+    pub(crate) fn list_citing_pairs(&self) -> Vec<(ChainId, ChainId)> {
+        let shards = (self.genesis.list_chains())
+            .filter(|chain| matches!(chain, ChainId::Shard(_)) && self.is_selected(*chain));
+        let list_pairs = |shard| {
+            let zone_pair = self.genesis.get_parent(shard).map(|zone| (zone, shard));
+            [(ChainId::Root, shard), (shard, ChainId::Root)]
+                .into_iter()
+                .chain(zone_pair)
+        };
+        shards.flat_map(list_pairs).collect()
+    }
+
     /// Returns the chains of which a verified block cites a block after block 0.
     pub(crate) fn list_cited_chains(&self) -> BTreeSet<ChainId> {
         (self.lock_progress().values())

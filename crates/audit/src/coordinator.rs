@@ -59,7 +59,8 @@ fn coordinate_chains<'scope>(
         if let Some(changes) = context.committees.take_update() {
             context.workspace.save_key_changes(&changes)?;
         }
-        let report = build_report(context, &chains, checker.compare_citations(&chains)?);
+        let conflicts = checker.compare_citations(&chains, &context.list_citing_pairs())?;
+        let report = build_report(context, &chains, conflicts);
         let cited_heights = list_cited_heights(&chains, &report.violations);
         let get_cited_height = |chain| cited_heights.get(&chain).copied().unwrap_or(0);
         let has_work =

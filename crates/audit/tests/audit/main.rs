@@ -1,6 +1,7 @@
 //! The audit of chains whose committees certify whatever the test builds.
 
 mod continuous;
+mod growth;
 
 use std::{
     collections::HashSet,
