@@ -59,8 +59,10 @@ pub(super) struct State {
     /// Whether a vote or a statement waits for one of `unsynced_ids`.
     is_sync_due: bool,
     /// What the node may sign once each batch is synced.
-    statements: Vec<(BatchId, ShardStatement)>,
+    pub statements: Vec<(BatchId, ShardStatement)>,
     conflict_byte_counts: BTreeMap<ShardId, usize>,
+    /// Of the last final zone block. Rule REPORT-7 would not keep a batch up to there, so none is signed.
+    passed_statuses: Vec<ShardStatus>,
     /// The missing batches of valid blocks.
     pub awaited: BTreeMap<BatchId, AwaitedBatch>,
     /// By committee index.
@@ -191,6 +193,7 @@ impl BatchStore {
             let mut retention = Retention::Unsigned;
             if let Some(statement) = statement
                 && conflict_byte_count < Some(&MAX_CONFLICT_BYTE_COUNT)
+                && !is_passed(&state.passed_statuses, &id)
             {
                 state.statements.push((id, statement));
                 (retention, state.is_sync_due) = (Retention::Signed, true);
@@ -232,6 +235,7 @@ impl BatchStore {
         };
         let cited_ids = BTreeSet::from_iter(summary.batches.iter().map(BatchId::from_header));
         self.state.update(|state| {
+            state.passed_statuses.clone_from(&summary.shards);
             let conflicts = state.batches.iter().filter(|(id, batch)| {
                 batch.retention == Retention::Signed
                     && is_passed(&summary.shards, id)
