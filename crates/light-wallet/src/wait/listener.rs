@@ -186,6 +186,10 @@ impl Listener {
                     .check_newest(&pool.context)
                     .err()
                     .unwrap_or(fault);
+                // Rule RECORD-6: the time at which the stream closes must not show whether the wallet
+                // has verified a record.
+                self.pause_until_tick(pool, received_at);
+                pool.context.clock.sleep_until(self.resume_at).await;
                 self.fault_count += 1;
                 if !pool.replace_suspect(&stream.group, &fault, self.fault_count) {
                     stream.group.entry.mark_failed();

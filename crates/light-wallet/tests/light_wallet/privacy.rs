@@ -28,6 +28,7 @@ use crate::{
 const POLL_COUNT: u32 = 8;
 /// A sync receives the tables of this many batches whole.
 const SMALL_BATCH_COUNT: usize = 12;
+const WAIT_BATCH_COUNT: usize = 30;
 /// A sync queries the note table of this many batches.
 const LARGE_BATCH_COUNT: usize = 84;
 
@@ -293,12 +294,12 @@ async fn background_sync_shows_no_payment() {
 
 #[tokio::test(start_paused = true)]
 async fn invoice_wait_shows_no_payment() {
-    compare_reads(Read::InvoiceWait, SMALL_BATCH_COUNT).await;
+    compare_reads(Read::InvoiceWait, WAIT_BATCH_COUNT).await;
 }
 
 #[tokio::test(start_paused = true)]
 async fn failover_and_periodic_sync_of_a_wait_show_no_payment() {
-    let [paid, unpaid] = observe_reads(Read::LongInvoiceWait, Honest, SMALL_BATCH_COUNT).await;
+    let [paid, unpaid] = observe_reads(Read::LongInvoiceWait, Honest, WAIT_BATCH_COUNT).await;
     assert_eq!(paid.calls, unpaid.calls);
     assert_eq!(paid.events, unpaid.events);
     let count_calls = |method| {
@@ -370,13 +371,13 @@ async fn request_after_a_killed_wait_shows_no_payment() {
 
 #[tokio::test(start_paused = true)]
 async fn watch_shows_no_payment() {
-    compare_reads(Read::Watch, SMALL_BATCH_COUNT).await;
+    compare_reads(Read::Watch, WAIT_BATCH_COUNT).await;
 }
 
 /// Decoding takes no simulated time, so this checks the timer that hides it.
 #[tokio::test(start_paused = true)]
 async fn watch_during_outage_shows_no_payment() {
-    let [paid, unpaid] = observe_reads(Read::WatchDuringOutage, Honest, SMALL_BATCH_COUNT).await;
+    let [paid, unpaid] = observe_reads(Read::WatchDuringOutage, Honest, WAIT_BATCH_COUNT).await;
     assert_eq!(paid.calls, unpaid.calls);
     assert_eq!(paid.events, unpaid.events);
     let pairs = (paid.calls.windows(2)).filter(|pair| pair[1].method == "GetSegment");
@@ -394,7 +395,7 @@ async fn watch_during_outage_shows_no_payment() {
 
 #[tokio::test(start_paused = true)]
 async fn controls_show_a_reaction_and_an_unmasked_reply() {
-    let [paid, unpaid] = observe_reads(Read::WatchUntilPaid, Honest, SMALL_BATCH_COUNT).await;
+    let [paid, unpaid] = observe_reads(Read::WatchUntilPaid, Honest, WAIT_BATCH_COUNT).await;
     assert_ne!(paid.calls, unpaid.calls);
     assert_ne!(paid.exited_at, unpaid.exited_at);
     assert!(verify_queries(&paid) > 0);
