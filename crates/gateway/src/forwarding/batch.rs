@@ -23,6 +23,7 @@ use shardnote_protocol::transaction::TrafficClass;
 use super::verdict::Verdict;
 use crate::committee::SAMPLE_SIZE;
 
+static SLOT: std::sync::LazyLock<Option<u64>> = std::sync::LazyLock::new(|| std::env::var("SLOT").ok()?.parse().ok());
 const HEDGES_PER_EPOCH: u64 = 4;
 const BATCH_TIMEOUT_EPOCHS: u64 = 5;
 /// How long a node that failed is asked last.
@@ -163,8 +164,11 @@ impl Batch {
         transaction_count: usize,
         now_ms: u64,
     ) -> Self {
-        let first_node_index = selector.next_node_index;
+        let mut first_node_index = selector.next_node_index;
         selector.next_node_index = (first_node_index + 1) % COMMITTEE_SIZE;
+        if let Some(slot) = *SLOT {
+            first_node_index = (now_ms / slot) as usize % COMMITTEE_SIZE;
+        }
         let acceptance_count = selector.forward_node_count.min(SAMPLE_SIZE);
         let create_submission = || Submission {
             verdict: Verdict::new(acceptance_count),

@@ -41,7 +41,7 @@ impl GrpcIo {
     pub fn new(committee: Arc<Committee>) -> Self {
         Self {
             committee,
-            start_time: Instant::now(),
+            start_time: Instant::now() - Duration::from_millis(std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64 % 10_000),
         }
     }
 }

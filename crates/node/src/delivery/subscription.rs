@@ -59,6 +59,8 @@ pub(super) struct Subscription {
     timing: Timing,
     /// The index of the sender that pushes.
     provider_index: u8,
+    /// When its last message arrived, or the first message of any sender.
+    provider_time: Option<SystemTime>,
     pulls: BTreeMap<u8, Pull>,
     /// By sender, how long its last answer took.
     answer_durations: BTreeMap<u8, Duration>,
@@ -76,11 +78,31 @@ impl Subscription {
         Self {
             timing,
             provider_index: local_index,
+            provider_time: None,
             pulls: BTreeMap::new(),
             answer_durations: BTreeMap::new(),
             block_durations: BTreeMap::new(),
             backlog_end_times: BTreeMap::new(),
             full_answer_time: SystemTime::UNIX_EPOCH,
+        }
+    }
+
+    /// Makes a sender the provider if that has missed two repetitions of its height, so the next report
+    /// needs no pull. Unless the node `is_current`, the provider's connection may be carrying reports.
+    pub fn replace_silent_provider(
+        &mut self,
+        sender_index: u8,
+        outcome: Outcome,
+        is_current: bool,
+        now: SystemTime,
+    ) {
+        let max_silence = 2 * self.timing.timeouts().resend_interval;
+        let is_silent = now > *self.provider_time.get_or_insert(now) + max_silence;
+        if is_silent && is_current && self.pulls.is_empty() && outcome == Outcome::Announced {
+            self.provider_index = sender_index;
+        }
+        if sender_index == self.provider_index || outcome == Outcome::Advanced {
+            self.provider_time = Some(now);
         }
     }
 

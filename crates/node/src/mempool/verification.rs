@@ -42,6 +42,12 @@ impl CachedVerifier {
         }
     }
 
+    /// Tells whether the transactions with these full `digests` are all known to be valid.
+    pub fn are_known_valid(&self, digests: &[Digest]) -> bool {
+        let cache = self.cache.lock();
+        (digests.iter()).all(|digest| cache.verdicts.get(digest).is_some_and(Result::is_ok))
+    }
+
     /// Verifies the unknown transactions as one batch, then waits for those that another thread
     /// is verifying. `digests` are their full digests. It blocks the calling thread.
     pub fn verify_transactions(

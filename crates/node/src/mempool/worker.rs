@@ -2,6 +2,10 @@
 //!
 //! They have a low scheduling priority. On saturated processors the backlog then forms in their queue,
 //! where nothing is acknowledged yet, while views, delivery and the refusals themselves stay fast.
+//!
+//! A batch has the fixed cost of about ten proofs, so only what others wait for is *urgent*: a client's
+//! first copy, which this node must gossip, and everything while this node leads. After a block, a voter
+//! verifies the other transactions together with the next block, or when they would make that block due.
 
 use super::Mempool;
 use crate::{
@@ -25,19 +29,27 @@ pub(super) struct BatchSchedule {
     last_start_ms: u64,
     /// The number of queued transactions, as of the last change.
     queue_length: usize,
+    /// Whether an urgent transaction is queued.
+    has_urgent: bool,
+    /// Replaces `verification_interval` from a block until the next one is due, or this node leads.
+    lazy_interval: Option<Duration>,
 }
 
 impl BatchSchedule {
     /// Returns `None` while nothing is queued. An idle node adds no delay, and a busy one shares the
     /// fixed cost of a batch.
     fn get_start_ms(&self, timeouts: &Timeouts) -> Option<u64> {
-        match self.queue_length {
-            0 => None,
-            FULL_BATCH_SIZE.. => Some(0),
-            _ => Some(self.last_start_ms + convert_to_ms(timeouts.verification_interval)),
-        }
+        let interval = match (self.queue_length, self.lazy_interval) {
+            (0, _) => return None,
+            (FULL_BATCH_SIZE.., _) => return Some(0),
+            (_, Some(interval)) if !self.has_urgent => interval,
+            _ => timeouts.verification_interval,
+        };
+        Some(self.last_start_ms + convert_to_ms(interval))
     }
 }
+
+static NO_LAZY: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("NO_LAZY").is_ok());
 
 /// Linux applies `nice` to the calling thread only.
 #[allow(unsafe_code)]
@@ -77,15 +89,37 @@ impl Mempool {
         }
     }
 
-    /// Records a change of the queue, and wakes a worker if the next batch now starts earlier.
-    pub(super) fn update_schedule(&self) {
+    /// Applies `change`, and wakes a worker if the next batch now starts earlier.
+    fn change_schedule(&self, change: impl FnOnce(&mut BatchSchedule)) {
         let timeouts = self.timing.timeouts();
         let mut schedule = self.schedule.lock();
         let old_start_ms = schedule.get_start_ms(&timeouts).unwrap_or(u64::MAX);
+        change(&mut schedule);
         schedule.queue_length = self.queue.lock().length();
+        schedule.has_urgent &= schedule.queue_length > 0;
         let start_ms = schedule.get_start_ms(&timeouts).unwrap_or(u64::MAX);
         if start_ms < old_start_ms || start_ms == 0 {
             self.schedule_signal.notify_one();
+        }
+    }
+
+    /// Records that transactions were queued.
+    pub(super) fn schedule_batch(&self, has_urgent: bool) {
+        self.change_schedule(|schedule| schedule.has_urgent |= has_urgent);
+    }
+
+    /// Sets how long after the last batch the transactions that are not urgent start the next one.
+    pub(super) fn set_lazy_interval(&self, interval: Option<Duration>) {
+        if !*NO_LAZY {
+        self.change_schedule(|schedule| schedule.lazy_interval = interval);
+        }
+    }
+
+    /// Verifies the queue on the calling thread. The workers are already taking a longer one.
+    pub(super) fn verify_short_queue(&self) {
+        let queue_length = self.queue.lock().length();
+        if !*NO_LAZY && (1..FULL_BATCH_SIZE).contains(&queue_length) {
+            self.verify_next_batch();
         }
     }
 
@@ -93,9 +127,12 @@ impl Mempool {
     fn verify_next_batch(&self) {
         let (now_ms, timeouts) = ((self.get_time_ms)(), self.timing.timeouts());
         let batch = self.queue.lock().take_batch(now_ms, &timeouts);
-        self.schedule.lock().last_start_ms = now_ms;
         self.refuse_overdue(now_ms);
-        self.update_schedule();
+        self.change_schedule(|schedule| {
+            let elapsed = Duration::from_millis(now_ms.saturating_sub(schedule.last_start_ms));
+            schedule.lazy_interval.take_if(|interval| elapsed >= *interval);
+            schedule.last_start_ms = now_ms;
+        });
         if !batch.is_empty() {
             self.admit_batch(batch);
         }

@@ -108,6 +108,14 @@ impl SealRate {
         };
     }
 
+    /// Returns how long a new transaction can stay unverified after a block, without delaying the next.
+    pub fn get_lazy_interval(&self, timeouts: &Timeouts) -> Duration {
+        match self.has_rounds {
+            true => timeouts.seal_wait,
+            false => timeouts.block_interval + timeouts.verification_interval,
+        }
+    }
+
     /// Returns until when `transaction_count` transactions wait for the next seal, if they do. The
     /// oldest reached this node at `arrival_ms`.
     pub fn get_wait_end_ms(

@@ -43,7 +43,8 @@ async fn replace_key(shard: &mut Shard, index: u8) {
 /// Rules SEAT-1 to SEAT-3.
 #[test]
 fn replaced_keys_vote_and_their_certificates_name_their_changes() {
-    run_shard(30, async |shard| {
+    let _ = tracing_subscriber::fmt().with_env_filter(tracing_subscriber::EnvFilter::from_default_env()).without_time().with_ansi(false).try_init();
+    run_shard(std::env::var("SEED").map_or(30, |s| s.parse().unwrap()), async |shard| {
         replace_key(shard, 4).await;
         replace_key(shard, 0).await;
         shard.assert_node_votes(0).await;

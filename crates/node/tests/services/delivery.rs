@@ -64,11 +64,9 @@ fn settles_with_three_dead_nodes_in_each_committee_and_stops_pulling() {
             }
         }
         network.sleep(3000).await;
-        // A status can be final before its pull is due, so only a batch replaces every dead provider.
-        settle_batches(network, 0..1).await;
         let request_count = network.sum_metric("delivery_requests_total");
         assert!(request_count >= 5, "request_count={request_count}");
-        settle_batches(network, 1..4).await;
+        settle_batches(network, 0..3).await;
         assert_eq!(network.sum_metric("delivery_requests_total"), request_count);
     });
 }
