@@ -6,6 +6,8 @@
 //!
 //! Nothing is repeated or pulled. A batch without 7 votes reaches the root in its zone block.
 
+#[cfg(test)]
+mod experiment;
 mod pool;
 mod signer;
 #[cfg(test)]
