@@ -19,5 +19,5 @@ Models that tested or fixed the product found these.
 | `replay_asks_each_slow_source_once` accepts 2 senders instead of 3. The third is not asked even with equal or newer statuses, for an unknown cause | In simulated time |
 | With 3 nodes down and a slow seat in the root, a simulated transfer took 4.8 s, before timeouts were changed for slow seats | Once, in simulated time |
 | The tests of the admission controller are less strict than those that they replace: the row with a jump to 4 times the load is gone, the delay after a jump may be 2,600 ms end to end instead of 2,200 ms to the bottleneck, and bulk traffic is guaranteed 5% instead of 10% | By their author |
-| `…stops_pulling` counts pulls only after the first batch, and `many_unread_connections_delay_no_other_connection_of_their_address` has a timeout of 30 s instead of 3. No second reader has checked either | By their authors |
+| `…stops_pulling` counts pulls only after the first batch. No second reader has checked that | By its author |
 | `shardnote-bench load` exits with 0 although a member payment has failed. The failure is in `member_path.failures` | By reading |

@@ -48,3 +48,26 @@ GFNI column would give about 0.04 core-s (derived). A payday was not measured.
 
 A sync still takes 1.05 MB, against a target of 0.6. Half of that is two rounds of 128 lookups, whose rows are one third Merkle path.
 The rest is 32 note rows. Fetching 8 would save 0.27 MB, but the size of a sync would then show more than 8 payments.
+
+## The second round
+
+The inner loop held 16 matrices and 16 products at once, and the compiler spilled products to the stack. Nobody had read its assembly.
+GB times selections a second on one core of a loaded machine, whose register-only loop gave 3,150 to 3,700. One series each.
+
+| Change | Rows and sums | Before | After |
+|---|---|---|---|
+| The loop over matrices outside the loop over tiles | 1,088 bytes in order, 1,024 sums | 1,353 | 1,976 |
+| The same | Scattered 8 KiB, 256 and 512 sums | 1,043 and 1,236 | 1,316 and 1,736 |
+| A record table is transposed once, and products stay interleaved until its last block | 1,088 bytes, 1,024 sums | 1,976 | 2,974 |
+| AVX2: chunks of columns whose sums fit the L2 cache | Scattered 8 KiB, 256 and 512 sums | 233 and 216 | 321 and 376 |
+| The same | 1,088 bytes, 1,024 sums | 415 | 436 |
+
+So record tables reach 80% of the roofline, and sync tables about 40%, because they also wait for memory. AVX2 has a roofline of about 820,
+from two loads in a cycle for 4 rows. With all 16 virtual cores busy, the register-only loop falls to 2,800 and record tables to 2,100.
+
+| No gain | Result |
+|---|---|
+| Prefetching the next rows from the inner loop, 2 or 4 groups ahead | 1,185 and 1,477 against 1,346, within the noise |
+| Blocks of 256 rows, in case two virtual cores share an L1 cache | 5%, not kept |
+
+[sync-queries.md](sync-queries.md) continues with the queries.
