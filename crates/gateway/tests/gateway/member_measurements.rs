@@ -3,7 +3,8 @@
 //! `cargo test --release --workspace --test gateway measure_member_tier -- --ignored --nocapture`
 //!
 //! First payees wait while every process is healthy. Then the serving and the sync process of one
-//! operator are paused, and must catch up while the ledger goes on.
+//! operator are paused, and must catch up while the ledger goes on. With `SHARDNOTE_SYNC_CLIENT_COUNT`,
+//! that many clients query its note rows without a pause during the waits.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -14,19 +15,23 @@ use futures::future::join_all;
 use nix::sys::signal::Signal;
 use shardnote_api::{GatewayClient, Limits};
 use shardnote_gateway::{GatewayConfig, GatewayRole};
-use shardnote_pir::messages::{ManifestId, PeerRequest, PeerTask, SealedKey};
+use shardnote_pir::messages::{
+    BatchSize, ManifestId, PeerRequest, PeerTask, SealedKey, Shape, Span, TableId,
+};
 use shardnote_pir::{Cursor, Geometry, Operators, RecordReader, RecordReply, Scope};
 use shardnote_protocol::chain::{ChainId, ShardId};
 use shardnote_protocol::field::FieldElement;
 use shardnote_protocol::genesis::Timing;
 use shardnote_protocol::note::Nullifier;
+use shardnote_protocol::spend_context::{LeafCounts, SpendContextRequest};
 use shardnote_protocol::tag::LookupKey;
-use tokio::time::{Instant, sleep_until, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use crate::harness::*;
 use crate::measurements::{GatewayProcess, print_delays};
 use crate::mock_node::reserve_port;
 use crate::operator_network::derive_operator_key;
+use crate::role_measurements::list_cores;
 
 const STEP: Duration = Duration::from_millis(100);
 const STEP_COUNT: u32 = 420;
@@ -92,7 +97,18 @@ async fn start_operators(network: &MockNetwork) -> BTreeMap<String, GatewayProce
             config.limits = Limits::for_bulk_clients();
             config.data_directory.set_file_name(&name);
             edit(&mut config);
-            let process = GatewayProcess::spawn(network, config, &[]).await;
+            let process = {
+                // The sync process has 2 cores of its own, as on another machine.
+                let cores = list_cores();
+                let (sync_cores, other_cores) = cores.split_at(2);
+                let is_sync = config.role == GatewayRole::Sync;
+                GatewayProcess::spawn(
+                    network,
+                    config,
+                    if is_sync { sync_cores } else { other_cores },
+                )
+                .await
+            };
             processes.entry(name).or_insert(process).url.clone()
         };
         let (partition_size, mut ingest_urls) = (if index == 0 { 32 } else { 64 }, Vec::new());
@@ -119,6 +135,29 @@ async fn start_operators(network: &MockNetwork) -> BTreeMap<String, GatewayProce
         start_process(format!("{index}-serving"), &edit).await;
     }
     processes
+}
+
+/// Returns the manifest of a sync from the first leaf to the seal of `step`.
+fn build_manifest_id(step: &Step) -> ManifestId {
+    ManifestId {
+        scope: Scope::Sync(Cursor::FirstLeaf(0)),
+        minted_page_count: step.leaf_count / Geometry::STANDARD.page_size(),
+        window_end: step.leaf_count,
+        payer_shard: None,
+    }
+}
+
+/// Asks operator 0 for its part of a sync, and tells whether it has answered.
+async fn call_peer(client: &GatewayClient, task: PeerTask) -> bool {
+    let key = SealedKey {
+        operator_key: derive_operator_key(0).encryption_key().0,
+        encapsulated_key: derive_operator_key(9).encryption_key().0,
+    };
+    let (method, request) = ("/shardnote.v1.Tables/AnswerPeer", PeerRequest { key, task });
+    (client
+        .call_with_payload::<Vec<u8>>(method, &request, Duration::ZERO)
+        .await)
+        .is_ok()
 }
 
 /// Returns when the record of `key` arrived, or why it did not.
@@ -246,31 +285,71 @@ async fn measure_member_tier() {
     let measure_windows = async {
         let calls = (60..PAUSE_STEPS.start - 30).step_by(10).map(async |index| {
             sleep_until(get_step_time(index + 1)).await;
-            let window_end = steps[index as usize].leaf_count;
-            let request = PeerRequest {
-                key: SealedKey {
-                    operator_key: derive_operator_key(0).encryption_key().0,
-                    encapsulated_key: derive_operator_key(9).encryption_key().0,
-                },
-                task: PeerTask::Attest(ManifestId {
-                    scope: Scope::Sync(Cursor::FirstLeaf(0)),
-                    minted_page_count: window_end / Geometry::STANDARD.page_size(),
-                    window_end,
-                    payer_shard: None,
-                }),
-            };
-            let (client, method) = (
-                &processes["0-serving"].client,
-                "/shardnote.v1.Tables/AnswerPeer",
-            );
-            let result = client
-                .call_with_payload::<Vec<u8>>(method, &request, Duration::ZERO)
-                .await;
-            result.ok().map(|_| get_step_time(index).elapsed())
+            let task = PeerTask::Attest(build_manifest_id(&steps[index as usize]));
+            let is_answered = call_peer(&processes["0-serving"].client, task).await;
+            is_answered.then(|| get_step_time(index).elapsed())
         });
         println!("seal to attested manifest: {:.2?}", join_all(calls).await);
     };
-    let measure_all = async { tokio::join!(measure_waits, measure_windows, measure_pause) };
+    let load_end = get_step_time(WAIT_START_STEPS.end + WAIT_STEP_COUNT);
+    let measure_syncs = async {
+        let client_count = (std::env::var("SHARDNOTE_SYNC_CLIENT_COUNT"))
+            .map_or(0, |count| count.parse().unwrap());
+        sleep_until(get_step_time(WAIT_START_STEPS.end)).await;
+        let clients = (0..client_count).map(|_: u32| {
+            let client = network.create_client(&processes["0-serving"].url, &Default::default());
+            let span = Span {
+                manifest: build_manifest_id(&steps[WAIT_START_STEPS.end as usize - 10]),
+                table: TableId::Pages,
+                span_index: 0,
+            };
+            tokio::spawn(async move {
+                let mut results = Vec::new();
+                while Instant::now() < load_end {
+                    results.push(
+                        call_peer(
+                            &client,
+                            PeerTask::Answer(span, Shape::Batch(BatchSize::Rows16)),
+                        )
+                        .await,
+                    );
+                }
+                results
+            })
+        });
+        let results = Vec::from_iter(join_all(clients).await.into_iter().flat_map(Result::unwrap));
+        let answer_count = results.iter().filter(|&&is_answered| is_answered).count();
+        println!(
+            "sync queries: answer_count={answer_count} failure_count={}",
+            results.len() - answer_count
+        );
+    };
+    let measure_payers = async {
+        let client = network.create_client(&processes["0-serving"].url, &Default::default());
+        let request = SpendContextRequest {
+            shard: SHARD,
+            old_counts: LeafCounts::default(),
+            read_batch_count: None,
+        };
+        let mut delays = Vec::new();
+        sleep_until(get_step_time(WAIT_START_STEPS.end)).await;
+        while Instant::now() < load_end {
+            let request_time = Instant::now();
+            client.get_spend_context(&request).await.unwrap();
+            delays.push(request_time.elapsed());
+            sleep(STEP / 5).await;
+        }
+        print_delays("spend contexts", delays);
+    };
+    let measure_all = async {
+        tokio::join!(
+            measure_waits,
+            measure_windows,
+            measure_syncs,
+            measure_payers,
+            measure_pause
+        )
+    };
     tokio::task::block_in_place(|| {
         std::thread::scope(|scope| {
             for thread_index in 0..=SHARD_THREAD_COUNT {

@@ -95,7 +95,7 @@ impl Workload {
 }
 
 /// Returns the cores on which this process may run.
-fn list_cores() -> Vec<String> {
+pub fn list_cores() -> Vec<String> {
     let status = std::fs::read_to_string("/proc/self/status").unwrap();
     let list = status
         .lines()
