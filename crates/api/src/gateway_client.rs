@@ -18,6 +18,7 @@ use shardnote_protocol::network::Network;
 use shardnote_protocol::spend_context::{FollowRequest, SpendContext, SpendContextRequest};
 use shardnote_protocol::transaction::{Shape, Transaction};
 
+use crate::configurations::TipSource;
 use crate::error::sanitize_detail;
 use crate::key_changes::{CertifiedResponse, KeyChangeFetcher};
 use crate::proto::{
@@ -79,7 +80,7 @@ impl GatewayClient {
     /// Creates a client that makes its calls through `transport`.
     pub fn from_transport(transport: Arc<dyn Transport>, network_id: &NetworkId) -> Self {
         Self {
-            key_changes: KeyChangeFetcher::new(transport.clone()),
+            key_changes: KeyChangeFetcher::new(transport.clone(), TipSource::Gateway),
             transport,
             network_id: *network_id,
         }

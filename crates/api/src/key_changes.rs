@@ -11,9 +11,11 @@ use shardnote_protocol::chain::ChainId;
 use shardnote_protocol::committee_tracker::CommitteeTracker;
 use shardnote_protocol::compact::{ChainHead, Checkpoint, NetworkStatus};
 use shardnote_protocol::fence::Fence;
+use shardnote_protocol::header::Header;
 use shardnote_protocol::key_change::{ChangeId, KeyChange, count_changes};
 use shardnote_protocol::spend_context::SpendContext;
 
+use crate::configurations::TipSource;
 use crate::portable::MaybeSend;
 use crate::proto::KeyChangesRequest;
 use crate::transport::{decode_message, decode_response};
@@ -21,27 +23,31 @@ use crate::{ApiError, FollowEvent, ResponseStream, Transport};
 
 /// A response that its receiver verifies against certificates.
 pub trait CertifiedResponse: MaybeSend + 'static {
-    /// Returns each certificate with the chain that it claims. Those inside block bodies do not count.
-    fn list_certificates(&self) -> Vec<(ChainId, &Certificate)>;
+    /// Returns each certificate with a header of the chain that it claims. Those inside block bodies do
+    /// not count.
+    fn list_certificates(&self) -> Vec<(&Header, &Certificate)>;
 }
 
-/// Adds the key changes that responses need to a tracker, from the server that sent the responses.
+/// Adds the key changes and configurations that responses need to a tracker, from the server that sent
+/// the responses.
 #[derive(Clone)]
 pub(crate) struct KeyChangeFetcher {
-    transport: Arc<dyn Transport>,
+    pub transport: Arc<dyn Transport>,
+    pub tip_source: TipSource,
     /// With `None`, nothing is fetched.
     pub committees: Option<CommitteeTracker>,
 }
 
 impl KeyChangeFetcher {
-    pub fn new(transport: Arc<dyn Transport>) -> Self {
+    pub fn new(transport: Arc<dyn Transport>, tip_source: TipSource) -> Self {
         Self {
             transport,
+            tip_source,
             committees: None,
         }
     }
 
-    /// Returns `response` once the tracker has its key changes, as far as the server supplies them.
+    /// Returns `response` once the tracker has its key changes and configurations, as far as the server supplies them.
     pub async fn complete_response<T: CertifiedResponse>(
         &self,
         response: T,
@@ -49,15 +55,30 @@ impl KeyChangeFetcher {
         let Some(committees) = &self.committees else {
             return Ok(response);
         };
-        let needed_changes: Vec<_> = (response.list_certificates().into_iter())
-            .filter_map(|(chain, certificate)| Some((chain, certificate.last_change?)))
-            .collect();
+        let (mut needed_changes, mut has_later_stamp) = (Vec::new(), false);
+        for (header, certificate) in response.list_certificates() {
+            needed_changes.extend(certificate.last_change.map(|id| (header.chain, id)));
+            has_later_stamp |= self.has_later_stamp(committees, header);
+        }
+        if has_later_stamp {
+            // Only a chain that a configuration has added needs it, and its verification fails then.
+            Box::pin(self.learn_configurations(committees)).await.ok();
+        }
+        (self.fetch_needed_changes(committees, needed_changes)).await?;
+        Ok(response)
+    }
+
+    pub async fn fetch_needed_changes(
+        &self,
+        committees: &CommitteeTracker,
+        needed_changes: Vec<(ChainId, ChangeId)>,
+    ) -> Result<(), ApiError> {
         for (chain, id) in needed_changes {
             if !committees.has_change(chain, id) {
                 self.fetch_changes(committees, chain, id).await?;
             }
         }
-        Ok(response)
+        Ok(())
     }
 
     /// Applies [`Self::complete_response`] to each item.
@@ -117,61 +138,61 @@ impl KeyChangeFetcher {
 
 fn list_certificates<'a>(
     proofs: impl IntoIterator<Item = &'a HeaderProof>,
-) -> Vec<(ChainId, &'a Certificate)> {
+) -> Vec<(&'a Header, &'a Certificate)> {
     (proofs
         .into_iter()
-        .map(|proof| (proof.header.chain, &proof.certificate)))
+        .map(|proof| (&proof.header, &proof.certificate)))
     .collect()
 }
 
 impl<T: Linked + MaybeSend + 'static> CertifiedResponse for Segment<T> {
-    fn list_certificates(&self) -> Vec<(ChainId, &Certificate)> {
+    fn list_certificates(&self) -> Vec<(&Header, &Certificate)> {
         Vec::from_iter(
             self.blocks
-                .first()
-                .map(|block| (block.header().chain, &self.certificate)),
+                .last()
+                .map(|block| (block.header(), &self.certificate)),
         )
     }
 }
 
 impl<T: CertifiedResponse> CertifiedResponse for Option<T> {
-    fn list_certificates(&self) -> Vec<(ChainId, &Certificate)> {
+    fn list_certificates(&self) -> Vec<(&Header, &Certificate)> {
         self.iter().flat_map(T::list_certificates).collect()
     }
 }
 
 impl<T: CertifiedResponse> CertifiedResponse for Vec<T> {
-    fn list_certificates(&self) -> Vec<(ChainId, &Certificate)> {
+    fn list_certificates(&self) -> Vec<(&Header, &Certificate)> {
         self.iter().flat_map(T::list_certificates).collect()
     }
 }
 
 impl CertifiedResponse for ChainHead {
-    fn list_certificates(&self) -> Vec<(ChainId, &Certificate)> {
+    fn list_certificates(&self) -> Vec<(&Header, &Certificate)> {
         list_certificates([&self.proof])
     }
 }
 
 impl CertifiedResponse for Checkpoint {
-    fn list_certificates(&self) -> Vec<(ChainId, &Certificate)> {
+    fn list_certificates(&self) -> Vec<(&Header, &Certificate)> {
         list_certificates([&self.proof])
     }
 }
 
 impl CertifiedResponse for Fence {
-    fn list_certificates(&self) -> Vec<(ChainId, &Certificate)> {
+    fn list_certificates(&self) -> Vec<(&Header, &Certificate)> {
         list_certificates([&self.block.proof])
     }
 }
 
 impl CertifiedResponse for NetworkStatus {
-    fn list_certificates(&self) -> Vec<(ChainId, &Certificate)> {
+    fn list_certificates(&self) -> Vec<(&Header, &Certificate)> {
         list_certificates([&self.proof])
     }
 }
 
 impl CertifiedResponse for SpendContext {
-    fn list_certificates(&self) -> Vec<(ChainId, &Certificate)> {
+    fn list_certificates(&self) -> Vec<(&Header, &Certificate)> {
         let statuses = self.newest_status.iter().chain(&self.minted_status);
         list_certificates(
             statuses
@@ -182,7 +203,7 @@ impl CertifiedResponse for SpendContext {
 }
 
 impl CertifiedResponse for RecordReply {
-    fn list_certificates(&self) -> Vec<(ChainId, &Certificate)> {
+    fn list_certificates(&self) -> Vec<(&Header, &Certificate)> {
         match self {
             Self::Update(update) => list_certificates([&update.proof]),
             _ => Vec::new(),
@@ -191,7 +212,7 @@ impl CertifiedResponse for RecordReply {
 }
 
 impl CertifiedResponse for FollowEvent {
-    fn list_certificates(&self) -> Vec<(ChainId, &Certificate)> {
+    fn list_certificates(&self) -> Vec<(&Header, &Certificate)> {
         match self {
             Self::Submitted(_) => Vec::new(),
             Self::Saved(saved) => list_certificates([&saved.proof, &saved.update.checkpoint.proof]),
@@ -209,8 +230,8 @@ pub(crate) mod server {
     use tonic::{Request, Response, Status};
 
     use super::*;
-    use crate::proto::Payload;
     use crate::proto::committees_server::{Committees, CommitteesServer};
+    use crate::proto::{ConfigurationRequest, Payload};
     use crate::service::require_network_id;
 
     /// Adds the service that lists the known changes of `committees`.
@@ -224,6 +245,13 @@ pub(crate) mod server {
 
     #[tonic::async_trait]
     impl Committees for CommitteeTracker {
+        async fn get_configuration(
+            &self,
+            request: Request<ConfigurationRequest>,
+        ) -> Result<Response<Payload>, Status> {
+            crate::serve_configuration(self.genesis(), request)
+        }
+
         async fn list_key_changes(
             &self,
             request: Request<KeyChangesRequest>,

@@ -1,4 +1,5 @@
-//! The requests with which operators take a stopped chain through rule RESTART-1.
+//! The requests with which operators take a stopped chain through rule RESTART-1, and submit a
+//! configuration.
 //!
 //! Anyone may send them. Each one either changes nothing, or carries the signatures that justify it.
 
@@ -7,9 +8,11 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use shardnote_protocol::block::Block;
 use shardnote_protocol::certificate::{Certificate, HeaderProof, Segment};
-use shardnote_protocol::chain::{ChainId, NetworkId};
+use shardnote_protocol::chain::NetworkId;
+use shardnote_protocol::configuration::ApprovedConfiguration;
 use shardnote_protocol::digest::Digest;
 use shardnote_protocol::encoding::encode;
+use shardnote_protocol::header::Header;
 use shardnote_protocol::recovery::{Acceptance, RecoveryRecord, SignedRecord};
 use shardnote_protocol::signature::Signature;
 use tonic::service::Routes;
@@ -60,6 +63,8 @@ pub enum RecoveryRequest {
     AcceptRecord(Box<SignedRecord>),
     /// Asks a signer for its finalize vote for the record's block. Answered by [`RecoveryResponse::Vote`].
     VoteForRecord(Box<Proposal>, Acceptance),
+    /// Rule CONFIG-1: asks a node of the root to record a configuration in the next block that it proposes.
+    RecordConfiguration(Box<ApprovedConfiguration>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -112,14 +117,14 @@ pub fn encode_authorization(
 }
 
 impl CertifiedResponse for RecoveryResponse {
-    fn list_certificates(&self) -> Vec<(ChainId, &Certificate)> {
+    fn list_certificates(&self) -> Vec<(&Header, &Certificate)> {
         let Self::Status(status) = self else {
             return Vec::new();
         };
         let approval = status.signed_record.iter().map(|signed| &signed.approval);
         let certificates = (status.head.iter().map(|head| &head.certificate)).chain(approval);
-        let chain = status.head.as_ref().map(|head| head.header.chain);
-        (certificates.filter_map(|certificate| Some((chain?, certificate)))).collect()
+        let header = status.head.as_ref().map(|head| &head.header);
+        (certificates.filter_map(|certificate| Some((header?, certificate)))).collect()
     }
 }
 

@@ -284,6 +284,10 @@ impl<'a> ChainAudit<'a> {
         } = self.context;
         let entries = workspace.get_entries(self.chain);
         for block in blocks {
+            if let Err(error) = self.context.wait_for_configuration(&block.header) {
+                self.progress.download_failure = Some(error.to_string());
+                return Ok(None);
+            }
             let parent = &self.progress.verified.state;
             let result = match &block.body {
                 Body::Pruned(body) => {
@@ -313,6 +317,13 @@ impl<'a> ChainAudit<'a> {
                     chain: cited.chain,
                     height: cited.height,
                     citing_chain: self.chain,
+                }));
+            }
+            if let Err(cause) = self.context.adopt_configuration(&block.header)? {
+                return Ok(Some(Violation::InvalidBlock {
+                    chain: self.chain,
+                    height: block.header.height,
+                    cause: cause.into(),
                 }));
             }
             let citations = self.list_pending_citations(block, &citations);
@@ -399,7 +410,8 @@ fn load_checkpoint(context: &Context<'_>, chain: ChainId) -> Result<Option<Viola
     let ChainId::Shard(shard) = chain else {
         return Ok(None);
     };
-    let Some(pinned) = &context.genesis.shards[usize::from(shard.0)].checkpoint else {
+    let opening = context.genesis.get_shard(shard);
+    let Some(pinned) = opening.and_then(|opening| opening.checkpoint.as_ref()) else {
         return Ok(None);
     };
     (context.workspace).load_entries(chain, list_checkpoint_entries(context.genesis, chain))?;

@@ -8,6 +8,7 @@
 
 mod chain;
 mod citations;
+mod configurations;
 mod coordinator;
 mod report;
 mod source;
@@ -149,6 +150,7 @@ fn run_audit(
             progress: Mutex::default(),
             is_stopping: AtomicBool::new(false),
         };
+        context.load_configurations()?;
         // A refused selection must not bind the store.
         context.select_chains()?;
         let workspace = &context.workspace;
@@ -174,10 +176,14 @@ impl Context<'_> {
         let genesis = self.genesis;
         let is_unknown = |shard: &&ShardId| genesis.get_shard(**shard).is_none();
         if let Some(&shard) = self.options.shards.iter().find(is_unknown) {
-            let shard_count = genesis.shards.len();
+            let shard_count = genesis.shard_count();
             return Err(AuditError::UnknownShard { shard, shard_count });
         }
-        let chains = genesis.list_chains();
+        let cited_chains = self.list_cited_chains();
+        // Rule GROW-2: an added chain holds no money and may have no block until another chain cites it.
+        let chains = genesis.list_chains().filter(|chain| {
+            cited_chains.contains(chain) || genesis.find_first_configuration(*chain) == Some(0)
+        });
         Ok(chains.filter(|&chain| self.is_selected(chain)).collect())
     }
 

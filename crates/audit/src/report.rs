@@ -114,7 +114,7 @@ pub(crate) fn build_report(
     let mut violations =
         Vec::from_iter(chains.values().filter_map(|chain| chain.violation.clone()));
     violations.extend(conflicts);
-    let covers_all_shards = chains.len() == context.genesis.list_chains().count();
+    let covers_all_shards = (context.genesis.list_chains()).all(|chain| context.is_selected(chain));
     let is_executed = |(chain, height)| {
         (chains.get(&chain)).is_none_or(|cited: &ChainProgress| cited.header().height >= height)
     };

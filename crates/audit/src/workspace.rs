@@ -8,14 +8,17 @@
 //! | `Metadata` | `audit_chain`, chain | a [`VerifiedChain`] |
 //! | `Metadata` | `audit_scope` | the network id and the selected shards |
 //! | `Metadata` | `audit_key_changes` | what the committee tracker has learned |
+//! | `Metadata` | `audit_configurations` | the known configurations |
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use shardnote_ledger::{ChainState, Citation, ReadError, StateReader, StateWrites};
 use shardnote_protocol::{
     chain::{ChainId, NetworkId, ShardId},
     committee_tracker::KnownChange,
+    configuration::Configuration,
     digest::Digest,
     encoding::{decode, encode},
+    genesis::Genesis,
 };
 use shardnote_store::{Durability, Entry, Store, StoreError, Table, WriteBatch};
 
@@ -24,6 +27,7 @@ use crate::{AppliedRecord, AuditError};
 const CHAIN_KEY_PREFIX: &[u8] = b"audit_chain";
 const SCOPE_KEY: &[u8] = b"audit_scope";
 const KEY_CHANGES_KEY: &[u8] = b"audit_key_changes";
+const CONFIGURATIONS_KEY: &[u8] = b"audit_configurations";
 
 pub(crate) struct Workspace<'a>(pub &'a dyn Store);
 
@@ -79,6 +83,15 @@ impl Workspace<'_> {
 
     pub fn save_key_changes(&self, changes: &[KnownChange]) -> Result<(), StoreError> {
         self.write_value(KEY_CHANGES_KEY, &changes)
+    }
+
+    pub fn read_configurations(&self) -> Result<Vec<Configuration>, StoreError> {
+        Ok(self.read_value(CONFIGURATIONS_KEY)?.unwrap_or_default())
+    }
+
+    pub fn save_configurations(&self, genesis: &Genesis) -> Result<(), StoreError> {
+        let configurations = Vec::from_iter(genesis.list_configurations());
+        self.write_value(CONFIGURATIONS_KEY, &configurations)
     }
 
     pub fn read_chain(&self, chain: ChainId) -> Result<Option<VerifiedChain>, StoreError> {

@@ -161,6 +161,8 @@ impl Checker {
         origin: Origin,
         owned_shards: impl IntoIterator<Item = ShardId>,
     ) -> Self {
+        // The copy learns no further configuration, so the set of checked chains is fixed.
+        let genesis = Arc::new(Genesis::clone(&genesis));
         let root = RootModel::new(&genesis, &origin);
         let chains = genesis.list_chains().map(|chain| {
             let start_height = match chain {

@@ -4,6 +4,7 @@ mod audit;
 mod backup;
 pub mod ceremony;
 mod committee;
+mod config;
 mod connection;
 mod demo;
 mod devnet;
@@ -60,6 +61,9 @@ pub enum Command {
     /// Replace the key of a node
     #[command(subcommand)]
     Committee(committee::CommitteeCommand),
+    /// Add shards and zones to a running network
+    #[command(subcommand)]
+    Config(config::ConfigCommand),
     /// Restart a chain that has lost the votes of 4 or more nodes
     #[command(subcommand)]
     Recovery(recovery::RecoveryCommand),
@@ -87,6 +91,7 @@ impl Command {
             Self::Genesis(command) => command.run(),
             Self::Fleet(command) => command.run(),
             Self::Committee(command) => command.run(),
+            Self::Config(command) => command.run(),
             Self::Recovery(command) => command.run(),
             Self::Completions { shell } => generate_completions(shell),
         }

@@ -1,5 +1,6 @@
 //! What the command-line programs share: output, logging, files, signals and the runtime.
 
+pub mod configurations;
 pub mod files;
 mod logging;
 pub mod output;

@@ -5,6 +5,7 @@
 //! network.toml, parameters/    what wallets and auditors need
 //! processes/NAME/              config.toml, node.key or operator.key, node.key.{0,1}.wal, log, pid
 //! data/NAME/                   the data directory
+//! new-keys/                    the keys of added nodes until they have started
 //! treasury/                    the mnemonic and wallet that hold the supply
 //! ```
 

@@ -116,7 +116,7 @@ impl Devnet {
     }
 
     /// Polls until `find_obstacle` returns `None`.
-    async fn wait_until<F>(&self, find_obstacle: impl Fn() -> F) -> Result<()>
+    pub(crate) async fn wait_until<F>(&self, find_obstacle: impl Fn() -> F) -> Result<()>
     where
         F: Future<Output = Result<Option<String>>>,
     {

@@ -1,9 +1,9 @@
 //! The gateway's copy of all chains, and what it derives from them.
 //!
 //! The blocks are in one [`History`] for each chain. A small store beside them holds each chain's
-//! state and the known key changes, both of which the nodes can supply again.
+//! state and the known key changes and configurations, all of which the nodes can supply again.
 
-use std::collections::BTreeMap;
+use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -12,7 +12,9 @@ use shardnote_history::{History, HistoryOptions, migrate_archive};
 use shardnote_protocol::block::Block;
 use shardnote_protocol::certificate::{CertificateVerifier, Segment};
 use shardnote_protocol::chain::{ChainId, NetworkId};
+use shardnote_protocol::chain_map::ChainMap;
 use shardnote_protocol::committee_tracker::{CommitteeTracker, KnownChange};
+use shardnote_protocol::configuration::Configuration;
 use shardnote_protocol::encoding::encode;
 use shardnote_protocol::genesis::Genesis;
 use shardnote_protocol::header::Header;
@@ -41,6 +43,7 @@ enum MetadataKey {
     NetworkId,
     ChainState(ChainId),
     KeyChanges = 3,
+    Configurations,
 }
 
 /// One chain after its newest verified block.
@@ -76,9 +79,13 @@ pub struct Archive {
     pub committees: CommitteeTracker,
     /// Keeps an older list of key changes from overwriting a newer one.
     key_change_lock: Mutex<()>,
+    /// The number of the newest configuration in `store`.
+    saved_configuration_number: Mutex<u64>,
+    history_directory: PathBuf,
+    history_options: HistoryOptions,
     /// Its lock also keeps other processes out of the histories.
     store: FjallStore,
-    chains: BTreeMap<ChainId, FollowedChain>,
+    chains: ChainMap<FollowedChain>,
 }
 
 impl Archive {
@@ -134,7 +141,6 @@ impl Archive {
 
     fn load_archive(config: &GatewayConfig, network: &Network) -> Result<Self, GatewayError> {
         let genesis = network.genesis.clone();
-        let followed_chains = config.list_followed_chains(&genesis)?;
         let store = FjallStore::open(&config.data_directory.join(STORE_DIRECTORY))?;
         // A damaged file that no lookup reads would still fail every compaction.
         store
@@ -156,59 +162,81 @@ impl Archive {
                 Durability::Synced,
             )?,
         }
-        let options = HistoryOptions {
-            keep_whole_blocks: config.keep_whole_blocks,
-            ..HistoryOptions::new(config.range_height_count)
-        };
-        let mut chains = BTreeMap::new();
-        for chain in genesis.list_chains() {
-            let state: ChainState =
-                read_metadata(&store, &encode(&MetadataKey::ChainState(chain)))?
-                    .unwrap_or_default();
-            // A chain that was followed earlier may have blocks to migrate.
-            if followed_chains.contains(&chain) || state.header.is_some() {
-                let directory = config
-                    .data_directory
-                    .join(HISTORY_DIRECTORY)
-                    .join(chain.to_string());
-                let history = History::open_directory(directory, genesis.clone(), chain, options)?;
-                state
-                    .header
-                    .iter()
-                    .for_each(|header| history.raise_head(header));
-                let stored_header = history.head();
-                let state = Mutex::new(Arc::new(state));
-                chains.insert(
-                    chain,
-                    FollowedChain {
-                        state,
-                        history,
-                        stored_header,
-                    },
-                );
-            }
+        let stored =
+            read_metadata::<Vec<Configuration>>(&store, &encode(&MetadataKey::Configurations))?;
+        if let Err(error) = genesis.restore_configurations(stored.iter().flatten()) {
+            tracing::error!(%error, "the archive contradicts the configurations of the network file");
         }
-        migrate_archive(
-            &store,
-            &Vec::from_iter(chains.values().map(|chain| chain.history.clone())),
-        )?;
-        chains.retain(|chain, _| followed_chains.contains(chain));
+        let followed_chains = config.list_followed_chains(&genesis)?;
         let committees = CommitteeTracker::new(genesis.clone(), &network.key_changes);
         let stored = read_metadata::<Vec<KnownChange>>(&store, &encode(&MetadataKey::KeyChanges))?;
         committees.restore_changes(&stored.unwrap_or_default());
-        for header in chains
-            .values()
-            .filter_map(|chain| chain.stored_header.as_ref())
-        {
-            committees.observe_tip(header);
-        }
-        Ok(Self {
+        let archive = Self {
             genesis,
             committees,
             key_change_lock: Mutex::new(()),
+            saved_configuration_number: Mutex::new(0),
+            history_directory: config.data_directory.join(HISTORY_DIRECTORY),
+            history_options: HistoryOptions {
+                keep_whole_blocks: config.keep_whole_blocks,
+                ..HistoryOptions::new(config.range_height_count)
+            },
             store,
-            chains,
+            chains: ChainMap::default(),
+        };
+        let mut histories = Vec::new();
+        for chain in archive.genesis.list_chains() {
+            if followed_chains.contains(&chain) {
+                archive.add_chain(chain)?;
+                histories.push(archive.get_history(chain).clone());
+            } else if archive.read_state(chain)?.header.is_some() {
+                // A chain that was followed earlier may have blocks to migrate.
+                histories.push(archive.open_chain(chain)?.history);
+            }
+        }
+        migrate_archive(&archive.store, &histories)?;
+        Ok(archive)
+    }
+
+    fn read_state(&self, chain: ChainId) -> Result<ChainState, StoreError> {
+        let key = encode(&MetadataKey::ChainState(chain));
+        Ok(read_metadata(&self.store, &key)?.unwrap_or_default())
+    }
+
+    fn open_chain(&self, chain: ChainId) -> Result<FollowedChain, GatewayError> {
+        let (state, genesis) = (self.read_state(chain)?, self.genesis.clone());
+        let directory = self.history_directory.join(chain.to_string());
+        let history = History::open_directory(directory, genesis, chain, self.history_options)?;
+        (state.header.iter()).for_each(|header| history.raise_head(header));
+        Ok(FollowedChain {
+            state: Mutex::new(Arc::new(state)),
+            stored_header: history.head(),
+            history,
         })
+    }
+
+    /// Opens the files of a `chain` that is not followed yet, and follows it.
+    pub fn add_chain(&self, chain: ChainId) -> Result<(), GatewayError> {
+        let followed = self.open_chain(chain)?;
+        (followed.stored_header.iter()).for_each(|header| self.committees.observe_tip(header));
+        self.chains.get_or_insert_with(chain, || followed);
+        Ok(())
+    }
+
+    /// Stores the configurations that `self.genesis` has learned.
+    fn save_configurations(&self) -> Result<(), StoreError> {
+        let mut saved_number = self
+            .saved_configuration_number
+            .lock()
+            .expect("no update panics");
+        let number = self.genesis.newest_stamp().number;
+        if *saved_number < number {
+            let configurations = Vec::from_iter(self.genesis.list_configurations());
+            let key = MetadataKey::Configurations;
+            write_metadata(&self.store, key, &configurations, Durability::Synced)?;
+            *saved_number = number;
+        }
+        Ok(())
     }
 
     /// Stores the key changes that `self.committees` has learned.
@@ -227,7 +255,7 @@ impl Archive {
 
     /// Returns the followed chains: the root, then zones, then shards.
     pub fn list_chains(&self) -> impl Iterator<Item = ChainId> {
-        self.chains.keys().copied()
+        self.chains.keys()
     }
 
     /// Returns the blocks of `chain`, which must be followed.
@@ -295,8 +323,16 @@ impl Archive {
                 (state.frontier.append(leaf.compute_hash(), &mut on_group))
                     .expect("a committee finalizes no leaf that overflows its tree");
             }
+            let statuses = block
+                .body
+                .root_contents()
+                .map_or(&[][..], |root| root.shards);
+            // Rule GROW-2: nobody can pay a pending shard.
             let is_refunded = |decision: &&Decision| {
-                (self.genesis.list_shards()).any(|shard| !decision.accept_mask.accepts(shard))
+                (statuses
+                    .iter()
+                    .filter(|status| !self.genesis.is_pending(status)))
+                .any(|status| !decision.accept_mask.accepts(status.shard))
             };
             state.refunded_batch_count += decisions.iter().filter(is_refunded).count() as u64;
             state.transaction_count += block.body.transactions().len() as u64;
@@ -316,6 +352,9 @@ impl Archive {
 
     fn publish_state(&self, chain: ChainId, state: ChainState) -> Result<(), StoreError> {
         self.save_key_changes()?;
+        if chain == ChainId::Root {
+            self.save_configurations()?;
+        }
         write_metadata(
             &self.store,
             MetadataKey::ChainState(chain),

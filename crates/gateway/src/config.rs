@@ -270,8 +270,14 @@ impl GatewayConfig {
         {
             return Err(GatewayError::UnknownShard { shard });
         }
+        // The ingest processes of an operator divide the added shards as they do those of the genesis.
+        let is_inherited = |shard: &ShardId| {
+            let index = usize::from(shard.0) % genesis.shards.len();
+            self.role == GatewayRole::Ingest && shards.contains(&ShardId(index as u8))
+        };
         let is_followed = |chain: &ChainId| {
-            let mut shard_chains = shards.iter().copied().map(ChainId::Shard);
+            let inherited = genesis.list_shards().filter(is_inherited);
+            let mut shard_chains = shards.iter().copied().chain(inherited).map(ChainId::Shard);
             *chain == ChainId::Root
                 || shard_chains
                     .any(|shard| shard == *chain || genesis.get_parent(shard) == Some(*chain))

@@ -10,6 +10,7 @@ use futures::stream::FuturesUnordered;
 use futures::{Stream, StreamExt, stream};
 use shardnote_api::ApiError;
 use shardnote_protocol::chain::{ChainId, ShardId};
+use shardnote_protocol::chain_map::ChainMap;
 use shardnote_protocol::committee_tracker::CommitteeTracker;
 use shardnote_protocol::digest::Digest;
 use shardnote_protocol::fence::{
@@ -43,7 +44,7 @@ struct QueuedNonce {
 /// Where a process gets its fences.
 pub enum FenceSource {
     /// By followed shard.
-    Nodes(BTreeMap<ShardId, FenceBatcher>),
+    Nodes(Arc<ChainMap<FenceBatcher>>),
     /// One ingest process batches the nonces of all of the operator's processes.
     Ingest(Arc<UpstreamPool>, Arc<PaymentReader>),
 }
@@ -52,7 +53,11 @@ impl FenceSource {
     /// Returns a fence of a followed shard, whose block this process can serve.
     pub async fn fetch_fence(&self, request: FenceRequest) -> Result<Fence, ApiError> {
         match self {
-            Self::Nodes(batchers) => batchers[&request.shard].fetch_fence(request.nonce).await,
+            Self::Nodes(batchers) => {
+                batchers[&ChainId::Shard(request.shard)]
+                    .fetch_fence(request.nonce)
+                    .await
+            }
             Self::Ingest(pool, payments) => {
                 // An earlier hedge would make a second copy collect the votes of a busy shard too.
                 let call = pool.call_copies(ChainId::Shard(request.shard), pool.epoch, |copy| {

@@ -1,19 +1,18 @@
 //! The ingest role: follows chains into the archive, and serves the operator's other processes.
 
-use std::convert::Infallible;
 use std::sync::Arc;
 
-use futures::{StreamExt, stream};
+use futures::{FutureExt, StreamExt, stream};
 use shardnote_api::proto::ingest_server::Ingest;
 use shardnote_api::proto::{Empty, Payload};
 use shardnote_api::server::Scheduler;
 use shardnote_api::service::{PayloadStream, get_client_quota};
+use shardnote_protocol::chain::ChainId;
 use shardnote_protocol::signature::PublicKey;
 use tokio::sync::broadcast;
-use tokio::task::JoinSet;
 use tonic::{Request, Response, Status};
 
-use crate::GatewayError;
+use crate::chains::ChainStarter;
 use crate::committee::Committees;
 use crate::feed::FeedUpdate;
 use crate::follower::Follower;
@@ -22,21 +21,24 @@ use crate::ledger::Ledger;
 use crate::monitoring::Monitor;
 use crate::publisher::Publisher;
 use crate::queries::{ArchiveReader, find_query_handler};
-use crate::trees::maintain_trees;
+use crate::trees::maintain_tree;
 
 /// About 10 s and 170 MB of the peak. A subscriber that is further behind must subscribe again. Its
 /// queries for the lost updates cost both sides more than the updates would have.
 const MAX_UNSENT_UPDATE_COUNT: usize = 8192;
 
-/// Adds the tasks that extend and maintain the archive of `reader` to `tasks`.
+/// Adds the tasks that extend and maintain the archive of `reader` to `chains`.
 pub fn start_following(
     reader: ArchiveReader,
     ledger: Arc<Ledger>,
     monitor: Arc<Monitor>,
-    committees: &Committees,
-    tasks: &mut JoinSet<Result<Infallible, GatewayError>>,
+    committees: &Arc<Committees>,
+    chains: &mut ChainStarter,
 ) -> Arc<Publisher> {
-    tasks.spawn(maintain_trees(reader.trees.clone()));
+    let trees = reader.trees.clone();
+    chains.add_following_part(move |chain| {
+        (!matches!(chain, ChainId::Zone(_))).then(|| maintain_tree(trees.clone(), chain).boxed())
+    });
     let history_tasks = Arc::new(HistoryTasks::new(reader.archive.clone(), monitor.clone()));
     let subscribers = broadcast::Sender::new(MAX_UNSENT_UPDATE_COUNT);
     let publisher = Arc::new(Publisher {
@@ -45,11 +47,16 @@ pub fn start_following(
         monitor,
         subscribers,
     });
-    for chain in publisher.ledger.list_chains() {
-        let committee = committees.get_committee(chain);
-        tasks.spawn(history_tasks.clone().maintain_chain(committee.clone()));
-        tasks.spawn(Follower::new(committee, publisher.clone()).follow_chain());
-    }
+    let sources = committees.clone();
+    chains.add_following_part(move |chain| {
+        let committee = sources.get_committee(chain);
+        Some(history_tasks.clone().maintain_chain(committee).boxed())
+    });
+    let (sources, writer) = (committees.clone(), publisher.clone());
+    chains.add_following_part(move |chain| {
+        let follower = Follower::new(sources.get_committee(chain), writer.clone());
+        Some(follower.follow_chain().boxed())
+    });
     publisher
 }
 

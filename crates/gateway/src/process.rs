@@ -1,6 +1,5 @@
 //! Starts the parts that a gateway's role needs, and connects them.
 
-use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::fs::{File, TryLockError};
 use std::net::SocketAddr;
@@ -19,6 +18,7 @@ use shardnote_api::server::{Scheduler, ServerOptions, serve_router};
 use shardnote_api::service::require_network_id;
 use shardnote_api::{ClientOptions, add_key_change_service};
 use shardnote_protocol::chain::ChainId;
+use shardnote_protocol::chain_map::ChainMap;
 use shardnote_protocol::committee_tracker::CommitteeTracker;
 use shardnote_protocol::network::Network;
 use shardnote_protocol::operator::OperatorKey;
@@ -28,6 +28,7 @@ use tokio::task::JoinSet;
 use tonic::service::Routes;
 
 use crate::archive::{Archive, ROOT_RECORD_FILE};
+use crate::chains::ChainStarter;
 use crate::committee::Committees;
 use crate::config::{GatewayConfig, GatewayRole, add_network_options};
 use crate::error::GatewayError;
@@ -86,6 +87,7 @@ struct Assembly {
     ledger: Arc<Ledger>,
     monitor: Arc<Monitor>,
     payments: Arc<PaymentReader>,
+    chains: ChainStarter,
     tasks: JoinSet<Result<Infallible, GatewayError>>,
 }
 
@@ -150,9 +152,12 @@ impl Gateway {
             settings,
             ledger,
             monitor,
+            mut chains,
             mut tasks,
             ..
         } = assembly;
+        chains.start_new_chains().await?;
+        tasks.spawn(chains.follow_configurations());
         let Settings {
             config,
             network,
@@ -258,6 +263,7 @@ impl Assembly {
         }
         let payments = Arc::new(PaymentReader::new(ledger.clone()));
         Ok(Self {
+            chains: ChainStarter::new(config.clone(), ledger.clone()),
             settings,
             committees,
             ledger,
@@ -281,28 +287,13 @@ impl Assembly {
     /// Fills the ledger from the nodes.
     fn start_ingest(&mut self, routes: Routes, reader: ArchiveReader) -> (Routes, FenceSource) {
         let tracker = reader.archive.committees.clone();
-        let (mut batchers, pacer) = (BTreeMap::new(), BatchPacer::default());
-        for chain in reader.archive.list_chains() {
-            let ChainId::Shard(shard) = chain else {
-                continue;
-            };
-            let committee = self.committees.get_committee(chain);
-            let (batcher, task) = FenceBatcher::new(
-                shard,
-                committee,
-                tracker.clone(),
-                self.ledger.clone(),
-                self.payments.clone(),
-                pacer.clone(),
-            );
-            batchers.insert(shard, batcher);
-            self.spawn_task(task);
-        }
+        let fences = self.start_fences(tracker.clone());
         // A feed without lookup keys would give the receivers tables in which no payment is found.
         let feed_key =
             (self.settings.operator_key.as_ref()).filter(|_| reader.builder.lookup_keys.is_some());
         let (ledger, monitor) = (self.ledger.clone(), self.monitor.clone());
-        let publisher = start_following(reader, ledger, monitor, &self.committees, &mut self.tasks);
+        let publisher =
+            start_following(reader, ledger, monitor, &self.committees, &mut self.chains);
         let mut routes = add_key_change_service(routes, &tracker);
         if let Some(key) = feed_key {
             let service = IngestService {
@@ -313,7 +304,30 @@ impl Assembly {
             let interceptor = require_network_id(self.ledger.genesis.id());
             routes = routes.add_service(IngestServer::with_interceptor(service, interceptor));
         }
-        (routes, FenceSource::Nodes(batchers))
+        (routes, fences)
+    }
+
+    /// Collects the fence votes of each followed shard.
+    fn start_fences(&mut self, tracker: CommitteeTracker) -> FenceSource {
+        let (batchers, pacer) = (Arc::<ChainMap<_>>::default(), BatchPacer::default());
+        let (committees, ledger) = (self.committees.clone(), self.ledger.clone());
+        let (payments, source) = (self.payments.clone(), FenceSource::Nodes(batchers.clone()));
+        self.chains.add_following_part(move |chain| {
+            let ChainId::Shard(shard) = chain else {
+                return None;
+            };
+            let (batcher, task) = FenceBatcher::new(
+                shard,
+                committees.get_committee(chain),
+                tracker.clone(),
+                ledger.clone(),
+                payments.clone(),
+                pacer.clone(),
+            );
+            batchers.get_or_insert_with(chain, || batcher);
+            Some(task.map(Ok).boxed())
+        });
+        source
     }
 
     /// Fills the ledger from the operator's ingest processes.
@@ -332,8 +346,8 @@ impl Assembly {
         self.tasks
             .spawn_on(pool.clone().poll_health().map(Ok), &pool.runtime);
         let interceptor = require_network_id(self.ledger.genesis.id());
-        let key_changes =
-            CommitteesServer::with_interceptor(KeyChangeRelay(pool.clone()), interceptor);
+        let relay = KeyChangeRelay(pool.clone(), self.ledger.genesis.clone());
+        let key_changes = CommitteesServer::with_interceptor(relay, interceptor);
         (
             routes.add_service(key_changes),
             FenceSource::Ingest(pool, self.payments.clone()),
@@ -406,26 +420,32 @@ impl Assembly {
             &workers,
             &self.ledger,
             &mut self.tasks,
+            &mut self.chains,
         );
         let interceptor = require_network_id(network.genesis.id());
         routes.add_service(RecordsServer::with_interceptor(service, interceptor))
     }
 
+    fn start_forwarders(&mut self) -> Arc<ChainMap<Forwarder>> {
+        let (genesis, committees) = (self.ledger.genesis.clone(), self.committees.clone());
+        let (screen, forwarders) = (ProofScreen::new(&genesis), Arc::<ChainMap<_>>::default());
+        let (node_count, result) = (self.settings.config.forward_node_count, forwarders.clone());
+        self.chains.add_part(move |chain| {
+            matches!(chain, ChainId::Shard(_)).then(|| {
+                let io = GrpcIo::new(committees.get_committee(chain));
+                let (forwarder, task) =
+                    Forwarder::new(io, &genesis, screen.clone_for_shard(), node_count);
+                forwarders.get_or_insert_with(chain, || forwarder);
+                task.map(Ok).boxed()
+            })
+        });
+        result
+    }
+
     /// Serves blocks, spend contexts and submissions. A forwarder connects only once it is used.
     fn start_wallet_service(&mut self, routes: Routes, fences: FenceSource) -> Routes {
         let genesis = self.ledger.genesis.clone();
-        let screen = ProofScreen::new(&genesis);
-        let mut forwarders = Vec::new();
-        for shard in genesis.list_shards() {
-            let (forwarder, task) = Forwarder::new(
-                GrpcIo::new(self.committees.get_committee(ChainId::Shard(shard))),
-                &genesis,
-                screen.clone_for_shard(),
-                self.settings.config.forward_node_count,
-            );
-            forwarders.push(forwarder);
-            self.spawn_task(task);
-        }
+        let forwarders = self.start_forwarders();
         let service = GatewayService {
             payments: self.payments.clone(),
             fences,

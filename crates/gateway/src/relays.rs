@@ -7,10 +7,11 @@ use prost::Message;
 use shardnote_api::ApiError;
 use shardnote_api::proto::committees_server::Committees;
 use shardnote_api::proto::tables_server::Tables;
-use shardnote_api::proto::{KeyChangesRequest, Payload};
+use shardnote_api::proto::{ConfigurationRequest, KeyChangesRequest, Payload};
 use shardnote_api::server::ConnectionQuota;
 use shardnote_api::service::get_client_quota;
 use shardnote_protocol::chain::ChainId;
+use shardnote_protocol::genesis::Genesis;
 use tonic::{Request, Response, Status};
 
 use crate::upstream::{Upstream, UpstreamPool, call_in_turn};
@@ -30,11 +31,18 @@ async fn relay_message(
     })
 }
 
-/// Lists the key changes that the ingest processes have learned.
-pub struct KeyChangeRelay(pub Arc<UpstreamPool>);
+/// Lists the key changes that the ingest processes have learned, and serves the own configurations.
+pub struct KeyChangeRelay(pub Arc<UpstreamPool>, pub Arc<Genesis>);
 
 #[tonic::async_trait]
 impl Committees for KeyChangeRelay {
+    async fn get_configuration(
+        &self,
+        request: Request<ConfigurationRequest>,
+    ) -> Result<Response<Payload>, Status> {
+        shardnote_api::serve_configuration(&self.1, request)
+    }
+
     async fn list_key_changes(
         &self,
         request: Request<KeyChangesRequest>,

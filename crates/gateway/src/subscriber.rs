@@ -13,7 +13,7 @@ use futures::future::try_join_all;
 use prost::Message;
 use shardnote_api::proto::Payload;
 use shardnote_api::service::decode_request;
-use shardnote_api::{ApiError, Transport};
+use shardnote_api::{ApiError, Transport, fetch_configurations};
 use shardnote_protocol::chain::ChainId;
 use shardnote_protocol::encoding::encode;
 use tokio::time::sleep;
@@ -92,12 +92,32 @@ impl Subscriber {
             }
             if self.is_news(&header) {
                 let (_, update): (UpdateHeader, _) = decode_request(&payload)?;
+                self.prepare_update(upstream, &update).await?;
                 self.apply_update(&update).map_err(Failure::Gateway)?;
             }
             *failure_count = 0;
         }
         let detail = "the server ended the stream".into();
         Err(ApiError::Unreachable { detail }.into())
+    }
+
+    /// Rule CONFIG-3: starts the chains of the configuration of a root block, before the ledger has that.
+    async fn prepare_update(
+        &self,
+        upstream: &Upstream,
+        update: &FeedUpdate,
+    ) -> Result<(), ApiError> {
+        let (ledger, header) = (&self.ledger, update.state.header.as_ref());
+        if let Some(header) = header.filter(|header| header.chain == ChainId::Root)
+            && let Some(stamp) = header.stamp()
+            && stamp.number > ledger.configurations.started_number()
+        {
+            // After a gap, the download fetches this configuration too.
+            ledger.genesis.adopt_recorded_configuration(header).ok();
+            fetch_configurations(&*upstream.transport, &ledger.genesis, stamp).await?;
+            ledger.configurations.wait_for_start(stamp.number).await;
+        }
+        Ok(())
     }
 
     fn is_abandoned(&self, &UpdateHeader { chain, view, .. }: &UpdateHeader) -> bool {

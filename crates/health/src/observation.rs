@@ -42,7 +42,9 @@ impl LedgerObservation {
     /// Summarizes `status`, which must be verified. Returns `None` if its header is not the root's.
     pub fn new(genesis: &Genesis, status: &NetworkStatus) -> Option<Self> {
         let seal = status.proof.header.seal()?;
-        let shards = status.shards.iter().map(|shard| {
+        // Rule GROW-2: a pending shard has no members and no money.
+        let shards = (status.shards.iter()).filter(|shard| !genesis.is_pending(shard));
+        let shards = shards.map(|shard| {
             Some(ShardObservation {
                 id: shard.shard,
                 zone: genesis.get_parent(ChainId::Shard(shard.shard))?,

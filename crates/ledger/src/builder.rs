@@ -7,9 +7,10 @@ use shardnote_protocol::{
     certificate::HeaderProof,
     chain::ChainId,
     committee_tracker::CommitteeTracker,
+    configuration::{ApprovedConfiguration, ConfigurationError},
     digest::Digest,
     encoding::get_encoded_size,
-    genesis::Genesis,
+    genesis::{COMMITTEE_SIZE, Genesis},
     header::{
         BlockContext, BlockVersion, ConfigurationStamp, Header, HeaderExtension, ShardStatus,
         Summary,
@@ -21,6 +22,7 @@ use shardnote_protocol::{
 
 use crate::{
     cited::CitedCommitteesBuilder,
+    configuration::{StampBuilder, append_zone_children, execute_under_stamp},
     entries::{MemoryState, StateReader, StateWrites},
     error::LedgerError,
     recovery::RecoveryBuilder,
@@ -72,12 +74,13 @@ pub struct BlockBuilder<'a> {
     tier: TierBuilder<'a>,
     cited: CitedCommitteesBuilder<'a>,
     pub(crate) recovery: RecoveryBuilder<'a>,
+    stamp: StampBuilder,
     entries_size: usize,
     max_entries_size: usize,
 }
 
 impl Slot<'_> {
-    /// The result has no cited committees and no recovery fields; [`BlockBuilder::finish`] adds them. Version 4 needs
+    /// The result has no cited committees, recovery fields or later stamp; [`BlockBuilder::finish`] adds them. Version 4 needs
     /// `ledger_offset_ms` on a shard and the root.
     pub fn assemble_block(
         self,
@@ -100,11 +103,11 @@ impl Slot<'_> {
             uncorrected_clock: None,
             extension: (self.version >= BlockVersion::V4).then(|| {
                 Box::new(HeaderExtension {
-                    // Rule BLOCK-6.
                     stamp: ConfigurationStamp::from_genesis(self.genesis),
                     ledger_offset_ms: ledger_offset_ms.unwrap_or(0),
                     recovery: RecoveryFields::default(),
                     draining_shards: Vec::new(),
+                    configuration: None,
                 })
             }),
         };
@@ -207,6 +210,7 @@ impl<'a> BlockBuilder<'a> {
             tier,
             cited: CitedCommitteesBuilder::new(slot, cited.clone()),
             recovery: RecoveryBuilder::new(slot, parent),
+            stamp: StampBuilder::new(genesis, header),
             entries_size: 0,
             max_entries_size: MAX_ENTRIES_SIZE,
         })
@@ -268,6 +272,56 @@ impl<'a> BlockBuilder<'a> {
         })?;
         self.cited.record_proof(cited);
         self.recovery.record_proof(proof);
+        // Rule CONFIG-3.
+        self.stamp.stamp = (proof.header.stamp().copied()).unwrap_or(self.stamp.stamp);
+        Ok(())
+    }
+
+    /// Rule CONFIG-1: makes a root block record the next configuration. It must precede the block's
+    /// reports. Its approvals are a voting condition, which the caller checks.
+    pub fn record_configuration(
+        &mut self,
+        approved: &ApprovedConfiguration,
+    ) -> Result<(), LedgerError> {
+        let Slot {
+            genesis,
+            version,
+            chain,
+            ..
+        } = self.cited.slot;
+        let TierBuilder::Root(builder) = &mut self.tier else {
+            return Err(LedgerError::WrongTier { chain });
+        };
+        if version < BlockVersion::V4 {
+            return Err(LedgerError::UnexpectedVersion { version, chain });
+        }
+        check_limit(self.stamp.recorded.iter().len() + 1, 1, "configuration")?;
+        check_limit(approved.approvals.len(), COMMITTEE_SIZE, "approvals")?;
+        Ok((self.stamp).record_configuration(genesis, &mut builder.data, approved)?)
+    }
+
+    /// Rule CONFIG-3: makes a zone block adopt the known configuration with `number`, and with it the
+    /// zone's new shards. It must precede the block's reports.
+    pub fn adopt_configuration(&mut self, number: u64) -> Result<(), LedgerError> {
+        let Slot {
+            genesis,
+            version,
+            chain,
+            ..
+        } = self.cited.slot;
+        let TierBuilder::Zone(builder) = &mut self.tier else {
+            return Err(LedgerError::WrongTier { chain });
+        };
+        let previous_number = self.stamp.stamp.number;
+        if version < BlockVersion::V4 {
+            return Err(LedgerError::UnexpectedVersion { version, chain });
+        } else if number <= previous_number {
+            return Err(LedgerError::from(ConfigurationError::NotNext {
+                number,
+                previous_number,
+            }));
+        }
+        self.stamp.stamp = append_zone_children(genesis, chain, &mut builder.data, number)?;
         Ok(())
     }
 
@@ -385,6 +439,8 @@ impl<'a> BlockBuilder<'a> {
         executed.state.header.cited_committees = digest;
         if let Some(extension) = &mut executed.block.header.extension {
             extension.recovery = self.recovery.fields;
+            // Rule BLOCK-6.
+            (extension.stamp, extension.configuration) = (self.stamp.stamp, self.stamp.recorded);
             executed.state.header.extension = Some(extension.clone());
         }
         executed.state.cited = self.cited.state;
@@ -427,12 +483,27 @@ pub fn execute_block(
     reader: &dyn StateReader,
     block: &Block,
 ) -> Result<ExecutedBlock, LedgerError> {
+    let rebuild = || rebuild_block(genesis, parent, reader, block);
+    execute_under_stamp(genesis, &parent.header, rebuild)
+}
+
+fn rebuild_block(
+    genesis: &Genesis,
+    parent: &ChainState,
+    reader: &dyn StateReader,
+    block: &Block,
+) -> Result<ExecutedBlock, LedgerError> {
     let (version, context) = (block.header.version, block.header.context);
     let mut builder = BlockBuilder::with_version(version, genesis, parent, reader, context)?;
     match block.header.recovery_entry() {
         Some(RecoveryEntry::Own(record)) => builder.apply_record(record)?,
         Some(RecoveryEntry::Accepted(signed)) => builder.accept_record(signed)?,
         None => {}
+    }
+    if let Some(approved) = block.header.recorded_configuration() {
+        builder.record_configuration(approved)?;
+    } else if let Some(number) = builder.stamp.find_adopted_number(&block.header) {
+        builder.adopt_configuration(number)?;
     }
     builder.add_entries(&block.body)?;
     let executed = builder.finish()?;
@@ -472,9 +543,9 @@ pub fn create_genesis_block(genesis: &Genesis, chain: ChainId) -> ExecutedBlock 
         .list_shards()
         .zip(&genesis.shards)
         .filter(|(shard, _)| is_below(*shard));
-    let data = StateData {
-        children: genesis
-            .list_children(chain)
+    let mut data = StateData {
+        children: (genesis.list_chains_at(0))
+            .filter(|child| genesis.get_parent(*child) == Some(chain))
             .map(ChildProgress::at_genesis)
             .collect(),
         shards: shards
@@ -495,7 +566,12 @@ pub fn create_genesis_block(genesis: &Genesis, chain: ChainId) -> ExecutedBlock 
         ChainId::Shard(shard) => {
             ShardBuilder::build_genesis(slot, shard, data, &MemoryState::default())
         }
-        ChainId::Zone(_) => Ok(ZoneBuilder::new(slot, data).finish()),
+        ChainId::Zone(_) => {
+            let number = genesis.find_first_configuration(chain);
+            append_zone_children(genesis, chain, &mut data, number.unwrap_or(0))
+                .map(|_| ZoneBuilder::new(slot, data).finish())
+                .map_err(LedgerError::from)
+        }
         ChainId::Root => RootBuilder::build_genesis(slot, data),
     }
     .expect("a valid genesis breaks no rule")

@@ -3,6 +3,7 @@
 use shardnote_protocol::{
     certificate::CertificateError,
     chain::{ChainId, ShardId},
+    configuration::ConfigurationError,
     header::BlockVersion,
     note::Nullifier,
     transaction::TransactionError,
@@ -23,6 +24,9 @@ pub enum LedgerError {
     Certificate(#[from] CertificateError),
     #[error(transparent)]
     TreeFull(#[from] TreeFull),
+    /// [`ConfigurationError::Unknown`] is not a verdict either.
+    #[error(transparent)]
+    Configuration(#[from] ConfigurationError),
     #[error(
         "BLOCK-1: the block at height={height} differs from the result of executing its entries"
     )]

@@ -11,7 +11,9 @@ use shardnote_protocol::{
 };
 
 use crate::{
-    BlockBuilder, ChainState, ExecutedBlock, LedgerError, StateReader, root::check_private_pool,
+    BlockBuilder, ChainState, ExecutedBlock, LedgerError, StateReader,
+    configuration::{StampBuilder, append_zone_children, execute_under_stamp},
+    root::check_private_pool,
     zone::check_shard_supply,
 };
 
@@ -67,7 +69,11 @@ impl Citation {
         }
     }
 
+    /// The root has a new shard before its zone does, so the digest omits it until its first report.
     fn from_zone(progress: &ChildProgress, shards: &[ShardStatus]) -> Self {
+        let is_reported =
+            |status: &&ShardStatus| **status != ShardStatus::create_unreported(status.shard);
+        let shards = Vec::from_iter(shards.iter().filter(is_reported));
         Self {
             chain: progress.chain,
             height: progress.height,
@@ -102,7 +108,23 @@ pub fn execute_pruned_block(
     header: &Header,
     body: &PrunedBody,
 ) -> Result<(ExecutedBlock, Vec<Citation>), LedgerError> {
+    let rebuild = || rebuild_pruned_block(genesis, parent, reader, header, body);
+    execute_under_stamp(genesis, &parent.header, rebuild)
+}
+
+fn rebuild_pruned_block(
+    genesis: &Genesis,
+    parent: &ChainState,
+    reader: &dyn StateReader,
+    header: &Header,
+    body: &PrunedBody,
+) -> Result<(ExecutedBlock, Vec<Citation>), LedgerError> {
     let mut state = parent.clone();
+    let adopted_number = StampBuilder::new(genesis, &parent.header).find_adopted_number(header);
+    if let Some(number) = adopted_number {
+        append_zone_children(genesis, parent.header.chain, &mut state.data, number)?;
+    }
+    let previous_statuses = state.data.shards.clone();
     let block = Block {
         header: header.clone(),
         body: Body::Pruned(body.clone()),
@@ -131,11 +153,14 @@ pub fn execute_pruned_block(
             });
         }
     };
-    check_batch_order(parent, &state, &batches)?;
+    check_batch_order(&previous_statuses, &state, &batches)?;
     let batch_citations = batches.iter().map(Citation::from_batch);
     let citations = batch_citations.chain(adopted_citations).collect();
     let mut builder =
         BlockBuilder::with_version(header.version, genesis, &state, reader, header.context)?;
+    if let Some(number) = adopted_number {
+        builder.adopt_configuration(number)?;
+    }
     builder.adopt_batches(batches);
     builder
         .recovery
@@ -157,9 +182,9 @@ pub fn execute_pruned_block(
     Ok((executed, citations))
 }
 
-/// Rule REPORT-2: `batches` are exactly those that each shard has added from `parent` to `state`.
+/// Rule REPORT-2: `batches` are exactly those that each shard has added from `previous_statuses` to `state`.
 fn check_batch_order(
-    parent: &ChainState,
+    previous_statuses: &[ShardStatus],
     state: &ChainState,
     batches: &[BatchHeader],
 ) -> Result<(), LedgerError> {
@@ -167,10 +192,10 @@ fn check_batch_order(
     let is_foreign =
         |batch: &&BatchHeader| (statuses.iter()).all(|status| status.shard != batch.source_shard);
     if let Some(batch) = batches.iter().find(is_foreign) {
-        let (child, chain) = (ChainId::Shard(batch.source_shard), parent.header.chain);
+        let (child, chain) = (ChainId::Shard(batch.source_shard), state.header.chain);
         return Err(LedgerError::NotAChild { child, chain });
     }
-    for (previous, status) in parent.shard_statuses().iter().zip(statuses) {
+    for (previous, status) in previous_statuses.iter().zip(statuses) {
         let own_batches = (batches.iter()).filter(|batch| batch.source_shard == status.shard);
         let indexes = own_batches.map(|batch| batch.index);
         if status.batch_count < previous.batch_count

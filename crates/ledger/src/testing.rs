@@ -8,8 +8,10 @@ use shardnote_protocol::{
     certificate::HeaderProof,
     chain::{ChainId, ShardId},
     committee_tracker::CommitteeTracker,
+    configuration::ApprovedConfiguration,
     digest::Digest,
     field::FieldElement,
+    genesis::Genesis,
     header::{BlockContext, BlockVersion, Header, MAX_ACTIVE_EPOCH_COUNT},
     key_change::count_changes,
     note::Nullifier,
@@ -48,27 +50,24 @@ pub struct TestLedger {
     skipped_time_ms: i64,
 }
 
+impl TestChain {
+    fn new(genesis: &Genesis, chain: ChainId) -> Self {
+        let executed = create_genesis_block(genesis, chain);
+        let mut entries = MemoryState(crate::list_checkpoint_entries(genesis, chain).collect());
+        entries.apply_writes(&executed.writes);
+        Self {
+            blocks: vec![executed.block],
+            state: executed.state,
+            entries,
+        }
+    }
+}
+
 impl TestLedger {
     /// Creates block 0 of every chain.
     pub fn new(network: TestNetwork) -> Self {
-        let chains = network.genesis.list_chains().map(|chain| {
-            let ExecutedBlock {
-                block,
-                state,
-                writes,
-            } = create_genesis_block(&network.genesis, chain);
-            let mut entries =
-                MemoryState(crate::list_checkpoint_entries(&network.genesis, chain).collect());
-            entries.apply_writes(&writes);
-            (
-                chain,
-                TestChain {
-                    blocks: vec![block],
-                    state,
-                    entries,
-                },
-            )
-        });
+        let genesis = &network.genesis;
+        let chains = (genesis.list_chains()).map(|chain| (chain, TestChain::new(genesis, chain)));
         Self {
             chains: chains.collect(),
             now_ms: network.genesis.timestamp_ms,
@@ -161,6 +160,24 @@ impl TestLedger {
     ) -> Result<(), LedgerError> {
         let executed = self.build_block(chain, |builder| builder.accept_record(signed))?;
         self.finalize_block(executed);
+        Ok(())
+    }
+
+    /// Finalizes a root block that records `approved`, and creates block 0 of the new chains. Zones adopt
+    /// it in [`Self::advance_epoch`]. Clones of the ledger share the genesis, and see it grow.
+    pub fn record_configuration(
+        &mut self,
+        approved: &ApprovedConfiguration,
+    ) -> Result<(), LedgerError> {
+        let executed = self.build_block(ChainId::Root, |builder| {
+            builder.record_configuration(approved)
+        })?;
+        let genesis = self.network.genesis.clone();
+        genesis.adopt_recorded_configuration(&executed.block.header)?;
+        self.finalize_block(executed);
+        for chain in genesis.list_chains() {
+            (self.chains.entry(chain)).or_insert_with(|| TestChain::new(&genesis, chain));
+        }
         Ok(())
     }
 
@@ -294,6 +311,10 @@ impl TestLedger {
             let mut blocks = children
                 .flat_map(|child| &self.chains[&child.chain].blocks[child.height as usize + 1..]);
             let executed = self.build_block(chain, |builder| {
+                let number = genesis.newest_stamp().number;
+                if self.chains[&chain].state.header.configuration_number() < number {
+                    builder.adopt_configuration(number)?;
+                }
                 blocks.try_for_each(|block| match chain {
                     ChainId::Root => builder.add_zone_report(&self.certify_block(block)),
                     _ => builder.add_shard_report(&self.create_shard_report(block)),

@@ -345,7 +345,7 @@ impl LoadRun {
         let mut tasks = JoinSet::new();
         let is_followed =
             |chain: &ChainId| options.follows_zones || !matches!(chain, ChainId::Zone(_));
-        for chain in genesis.list_chains().filter(is_followed) {
+        for chain in checker.genesis().list_chains().filter(is_followed) {
             let is_owned = matches!(chain, ChainId::Shard(shard) if owned_shards.contains(&shard));
             let (next_height, sender) = (checker.get_next_height(chain), sender.clone());
             tasks.spawn(Arc::clone(&gateways).follow_chain(

@@ -82,7 +82,7 @@ pub(crate) async fn check_replicas(network: &Network, checker: &mut Checker, now
     let genesis = &network.genesis;
     let committees = CommitteeTracker::new(genesis.clone(), &network.key_changes);
     let owned_shards = checker.list_owned_shards();
-    for chain in genesis.list_chains() {
+    for chain in checker.genesis().list_chains() {
         let heights = checker.get_first_height(chain)..checker.get_next_height(chain);
         let is_foreign = matches!(chain, ChainId::Shard(shard) if !owned_shards.contains(&shard));
         if is_foreign || heights.is_empty() {

@@ -8,8 +8,9 @@ use commonware_cryptography::{
 };
 use commonware_utils::ordered::Set;
 use shardnote_protocol::{
-    chain::ChainId,
+    chain::{ChainId, MAX_SHARD_COUNT, ShardId, ZoneId},
     committee_tracker::{CommitteeTracker, KnownChange},
+    configuration::MAX_GROWN_CHILD_COUNT,
     genesis::{COMMITTEE_SIZE, Genesis},
     key_change::{KeyChange, Seats, count_changes},
     network::NetworkError,
@@ -39,6 +40,24 @@ impl fmt::Display for PeerId {
 /// Converts a key of a validated genesis or key change.
 pub(crate) fn convert_key(key: &signature::PublicKey) -> PublicKey {
     PublicKey::decode(Copying(&key.0)).expect("GEN-1, SEAT-2: every committee key is valid")
+}
+
+/// Returns the children of `chain`, and the chains that a later configuration can make its children.
+/// A channel skips the recipients that are no neighbors, so a sender can list them once.
+pub(crate) fn list_possible_children(genesis: &Genesis, chain: ChainId) -> Vec<ChainId> {
+    let mut children = BTreeSet::new();
+    // A configuration may arrive meanwhile, so the free indexes are read first.
+    match chain {
+        ChainId::Root => children.extend(
+            (genesis.zone_count()..MAX_GROWN_CHILD_COUNT).map(|i| ChainId::Zone(ZoneId(i as u8))),
+        ),
+        ChainId::Zone(_) => children.extend(
+            (genesis.shard_count()..MAX_SHARD_COUNT).map(|i| ChainId::Shard(ShardId(i as u8))),
+        ),
+        ChainId::Shard(_) => {}
+    }
+    children.extend(genesis.list_children(chain));
+    children.into_iter().collect()
 }
 
 /// A set of remote peers with their current keys.
@@ -89,6 +108,19 @@ impl PeerDirectory {
     ) -> BTreeMap<PeerId, PublicKey> {
         let select_keys = |d: &PeerKeys| (d.keys != *previous).then(|| d.keys.clone());
         self.0.wait_for(select_keys).await
+    }
+
+    /// Adds the members of `chain`, unless the directory has that committee.
+    fn add_committee(&self, chain: ChainId, members: &[signature::PublicKey]) {
+        if self.get_key(PeerId { chain, index: 0 }).is_some() {
+            return;
+        }
+        self.0.update(|PeerKeys { keys, peers }| {
+            for (index, key) in (0..).zip(members.iter().map(convert_key)) {
+                keys.insert(PeerId { chain, index }, key.clone());
+                peers.entry(key).or_insert(PeerId { chain, index });
+            }
+        });
     }
 
     /// Does nothing if `peer` is not in the directory, or if `key` already names a peer.
@@ -159,6 +191,27 @@ impl Membership {
             neighbors: Arc::new(PeerDirectory::new(&seats, neighbor_chains, local_peer)),
             genesis,
         })
+    }
+
+    /// Rule CONFIG-3: makes the committees of all known children neighbors. A new one gets its first keys,
+    /// and [`Self::replace_neighbor_keys`] later ones.
+    pub(crate) fn add_children(&self) {
+        for child in self.genesis.list_children(self.local_peer.chain) {
+            let committee = self.genesis.get_committee(child);
+            (self.neighbors).add_committee(child, &committee.expect("the chain is listed").members);
+        }
+    }
+
+    /// Returns the most neighbors that the node can have under any configuration (rule CONFIG-2).
+    pub(crate) fn count_possible_neighbors(&self) -> usize {
+        let child_count = self.genesis.list_children(self.local_peer.chain).count();
+        let free_count = match self.local_peer.chain {
+            ChainId::Shard(_) => 0,
+            _ => MAX_GROWN_CHILD_COUNT.saturating_sub(child_count),
+        };
+        let neighbor_count =
+            child_count + free_count + usize::from(self.local_peer.chain != ChainId::Root);
+        (neighbor_count + 1) * COMMITTEE_SIZE - 1
     }
 
     /// Tells whether the node's key holds its seat after `changes` of its committee.

@@ -120,6 +120,10 @@ pub fn start_node<E: Runtime, S, F: Display>(
         inputs.history,
         is_new_node,
     )?;
+    if let Err(error) = genesis.restore_configurations(&chain.read_configurations()?) {
+        tracing::error!(%error, "the store contradicts the configurations of the network file");
+    }
+    membership.add_children();
     compare_log_with_store(&log, &*inputs.store, &membership)?;
     let batches = inputs.batch_files.map(BatchStore::open).transpose();
     let batches = Arc::new(batches.map_err(LogError::from)?.unwrap_or_default());

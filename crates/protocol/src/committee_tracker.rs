@@ -12,10 +12,7 @@ mod history;
 mod known_change;
 mod legacy;
 
-use std::{
-    collections::BTreeMap,
-    sync::{Arc, Mutex, MutexGuard, PoisonError},
-};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use crate::{
     certificate::{
@@ -23,6 +20,7 @@ use crate::{
         legacy::{LAST_LEGACY_VERSION, derive_seats, list_applied_changes},
     },
     chain::ChainId,
+    chain_map::ChainMap,
     digest::Digest,
     genesis::Genesis,
     header::{BlockVersion, Header},
@@ -36,7 +34,7 @@ pub use known_change::KnownChange;
 #[derive(Clone, Debug)]
 pub struct CommitteeTracker {
     genesis: Arc<Genesis>,
-    histories: Arc<BTreeMap<ChainId, Mutex<History>>>,
+    histories: Arc<ChainMap<Mutex<History>>>,
     records: Arc<KnownRecords>,
 }
 
@@ -233,10 +231,12 @@ impl CommitteeTracker {
     }
 
     fn lock_history(&self, chain: ChainId) -> Result<MutexGuard<'_, History>, CertificateError> {
-        (self.histories.get(&chain).map(lock)).ok_or(CertificateError::UnknownCommittee {
-            chain,
-            committee_version: 0,
-        })
+        if let Some(history) = self.histories.get(chain) {
+            return Ok(lock(history));
+        }
+        // A configuration may have added the chain.
+        let history = Mutex::new(History::new(Seats::new(&self.genesis, chain, &[])?));
+        Ok(lock(self.histories.get_or_insert_with(chain, || history)))
     }
 }
 

@@ -8,7 +8,9 @@ use serde::{Deserialize, Serialize};
 use crate::{
     amount::Amount,
     chain::{ChainId, MAX_SHARD_COUNT, NetworkId, ShardId, ZoneId},
+    configuration::KnownConfigurations,
     digest::Digest,
+    header::ShardStatus,
     signature::PublicKey,
     transaction::Shape,
 };
@@ -118,13 +120,17 @@ pub struct GenesisParameters {
     pub shards: Vec<ShardGenesis>,
 }
 
-/// Valid [`GenesisParameters`] with their network id.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// Valid [`GenesisParameters`] with their network id, and the later configurations that are known.
+///
+/// The fields of the parameters describe configuration 0. The methods that list or find chains answer
+/// for the newest known configuration, so their results can grow at any time.
+#[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(try_from = "GenesisParameters", into = "GenesisParameters")]
 pub struct Genesis {
     id: NetworkId,
     supply: u64,
     parameters: GenesisParameters,
+    pub(crate) configurations: KnownConfigurations,
 }
 
 /// Why parameters do not define a network.
@@ -298,6 +304,7 @@ impl TryFrom<GenesisParameters> for Genesis {
             id: Digest::from_value("shardnote 1 genesis", &parameters),
             supply,
             parameters,
+            configurations: KnownConfigurations::default(),
         };
         genesis.check_keys()?;
         Ok(genesis)
@@ -334,28 +341,40 @@ impl Genesis {
 
     /// Returns `None` if the shard does not exist.
     pub fn get_shard(&self, shard: ShardId) -> Option<&ShardGenesis> {
-        self.shards.get(usize::from(shard.0))
+        self.list_shards_at(u64::MAX).nth(shard.0.into())
+    }
+
+    /// Returns the number of shards.
+    pub fn shard_count(&self) -> usize {
+        self.list_shards_at(u64::MAX).count()
+    }
+
+    /// Returns the number of zones.
+    pub fn zone_count(&self) -> usize {
+        self.list_zones_at(u64::MAX).count()
+    }
+
+    /// Rule GROW-2: tells whether a configuration has added the shard of `status`, and the shard has not
+    /// reported a mint yet.
+    pub fn is_pending(&self, status: &ShardStatus) -> bool {
+        status.minted_epoch == 0 && usize::from(status.shard.0) >= self.shards.len()
     }
 
     /// Returns all shards in order.
     pub fn list_shards(&self) -> impl Iterator<Item = ShardId> + use<> {
-        (0..self.shards.len() as u8).map(ShardId)
+        (0..self.shard_count() as u8).map(ShardId)
     }
 
     /// Returns the root, then the zones, then the shards.
     pub fn list_chains(&self) -> impl Iterator<Item = ChainId> + use<> {
-        let zones = (0..self.zones.len() as u8).map(|index| ChainId::Zone(ZoneId(index)));
-        [ChainId::Root]
-            .into_iter()
-            .chain(zones)
-            .chain(self.list_shards().map(ChainId::Shard))
+        self.list_chains_at(self.newest_stamp().number)
     }
 
     /// Returns `None` if the chain does not exist.
     pub fn get_committee(&self, chain: ChainId) -> Option<&Committee> {
         match chain {
             ChainId::Root => Some(&self.root),
-            ChainId::Zone(zone) => self.zones.get(usize::from(zone.0)),
+            ChainId::Zone(zone) => self.list_zones_at(u64::MAX).nth(zone.0.into()),
             ChainId::Shard(shard) => self.get_shard(shard).map(|shard| &shard.committee),
         }
     }
@@ -422,6 +441,15 @@ impl Genesis {
         Ok(())
     }
 }
+
+/// Two values are equal if they define one network, however many of its configurations each knows.
+impl PartialEq for Genesis {
+    fn eq(&self, other: &Self) -> bool {
+        self.id == other.id
+    }
+}
+
+impl Eq for Genesis {}
 
 impl Deref for Genesis {
     type Target = GenesisParameters;

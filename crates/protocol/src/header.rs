@@ -6,6 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
     chain::{ChainId, ShardId},
+    configuration::ApprovedConfiguration,
     digest::Digest,
     field::FieldElement,
     genesis::{BlockTime, Genesis},
@@ -75,6 +76,8 @@ pub struct HeaderExtension {
     pub recovery: RecoveryFields,
     /// In the order of the shards. Empty except on the root.
     pub draining_shards: Vec<DrainingShard>,
+    /// Rule CONFIG-1: the configuration that this root block records. Such a block is never pruned.
+    pub configuration: Option<Box<ApprovedConfiguration>>,
 }
 
 /// Rule MASK-6: a shard whose backlog the root has recently been deciding.
@@ -224,6 +227,20 @@ impl ChildProgress {
 }
 
 impl ShardStatus {
+    /// Rule GROW-1: returns the status of a shard that a configuration has added, before its first report.
+    pub fn create_unreported(shard: ShardId) -> Self {
+        Self {
+            shard,
+            height: 0,
+            timestamp_ms: 0,
+            batch_count: 0,
+            minted_epoch: 0,
+            minted_active_time_ms: 0,
+            clear_total: 0,
+            net_shielded: 0,
+        }
+    }
+
     /// Returns what the zone records of the shard's chain with this status.
     pub fn progress(&self) -> ChildProgress {
         ChildProgress {
@@ -337,6 +354,21 @@ impl Header {
     /// Tells whether the block records a key change of a chain that it cites.
     pub fn records_key_change(&self) -> bool {
         (self.cited_committees).is_some_and(|cited| cited.height == self.height)
+    }
+
+    /// Returns the stamp, or `None` below version 4.
+    pub fn stamp(&self) -> Option<&ConfigurationStamp> {
+        Some(&self.extension.as_ref()?.stamp)
+    }
+
+    /// Returns the number of the block's configuration.
+    pub fn configuration_number(&self) -> u64 {
+        self.stamp().map_or(0, |stamp| stamp.number)
+    }
+
+    /// Returns [`HeaderExtension::configuration`].
+    pub fn recorded_configuration(&self) -> Option<&ApprovedConfiguration> {
+        self.extension.as_ref()?.configuration.as_deref()
     }
 
     /// Returns the shard and its summary, or `None` on another tier.

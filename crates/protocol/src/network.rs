@@ -2,11 +2,13 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
     certificate::CertificateError,
     chain::ChainId,
+    configuration::{Configuration, ConfigurationError},
     genesis::{Genesis, NetworkKind},
     key_change::{KeyChange, Seats},
     operator::{Operator, OperatorError, validate_operators},
@@ -17,26 +19,41 @@ use crate::{
 /// versions 1 and 2 have a `first_view`.
 pub const NETWORK_FILE_VERSION: u32 = 3;
 
-/// The contents of `network.toml`.
+/// The contents of `network.toml`. Its `configurations` are in [`Self::genesis`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
+#[serde(try_from = "NetworkText", into = "NetworkText")]
 pub struct Network {
     pub format_version: u32,
     /// The URLs of the gateways that scan wallets and tools use. Parsing appends each URL of
     /// `operators` that is missing here.
     pub gateways: Vec<String>,
     /// The gateway operators. Servers identify one by its `public_key`, never by its index.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub operators: Vec<Operator>,
+    /// A node that a configuration has added needs an entry only if its endpoints have changed.
     pub nodes: Vec<NodeEndpoint>,
     /// The approved key changes of all chains, oldest first. Only nodes need the newest list.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub key_changes: Vec<KeyChange>,
     pub genesis: Arc<Genesis>,
 }
 
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct NetworkText {
+    format_version: u32,
+    gateways: Vec<String>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    operators: Vec<Operator>,
+    nodes: Vec<NodeEndpoint>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    key_changes: Vec<KeyChange>,
+    /// The recorded configurations, oldest first. Only the nodes that one has added need it here.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    configurations: Vec<Configuration>,
+    genesis: Arc<Genesis>,
+}
+
 /// Where a node listens.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct NodeEndpoint {
     pub public_key: PublicKey,
@@ -77,6 +94,36 @@ pub enum NetworkError {
     BenchmarkNetwork,
 }
 
+impl TryFrom<NetworkText> for Network {
+    type Error = ConfigurationError;
+
+    fn try_from(text: NetworkText) -> Result<Self, ConfigurationError> {
+        text.genesis.restore_configurations(&text.configurations)?;
+        Ok(Self {
+            format_version: text.format_version,
+            gateways: text.gateways,
+            operators: text.operators,
+            nodes: text.nodes,
+            key_changes: text.key_changes,
+            genesis: text.genesis,
+        })
+    }
+}
+
+impl From<Network> for NetworkText {
+    fn from(network: Network) -> Self {
+        Self {
+            format_version: network.format_version,
+            gateways: network.gateways,
+            operators: network.operators,
+            nodes: network.nodes,
+            key_changes: network.key_changes,
+            configurations: network.genesis.list_configurations().cloned().collect(),
+            genesis: network.genesis,
+        }
+    }
+}
+
 impl Network {
     /// Returns the number of operators that serve wallets.
     pub fn count_serving_operators(&self) -> usize {
@@ -112,7 +159,7 @@ impl Network {
                     .iter()
                     .filter(|node| node.public_key == key)
                     .count();
-                if endpoint_count != 1 {
+                if endpoint_count > 1 || network.find_endpoint(key).is_none() {
                     return Err(NetworkError::EndpointCount {
                         chain,
                         key,
@@ -179,8 +226,11 @@ impl Network {
             .get_seats(chain)
             .into_iter()
             .flat_map(|seats| seats.members);
-        members
-            .filter_map(|key| self.nodes.iter().find(|node| node.public_key == key))
-            .collect()
+        members.filter_map(|key| self.find_endpoint(key)).collect()
+    }
+
+    fn find_endpoint(&self, key: PublicKey) -> Option<&NodeEndpoint> {
+        let added_nodes = (self.genesis.list_configurations()).flat_map(Configuration::list_nodes);
+        (self.nodes.iter().chain(added_nodes)).find(|node| node.public_key == key)
     }
 }

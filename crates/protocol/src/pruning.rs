@@ -12,7 +12,7 @@ use crate::{
         compute_shard_body_digest, compute_statuses_digest,
     },
     certificate::{CertificateError, CertificateVerifier, Certified, Linked, Segment},
-    chain::ChainId,
+    chain::{ChainId, ZoneId},
     committee_tracker::CommitteeTracker,
     digest::Digest,
     genesis::{Genesis, MULTISET_HASH_SIZE, Timing},
@@ -88,9 +88,11 @@ pub fn compute_active_age_ms(first: &Header, last: &Header, head: &Header) -> u6
         let get_active_time_ms = |header: &Header| header.active_time_ms().unwrap_or(0);
         return get_active_time_ms(head).saturating_sub(get_active_time_ms(last));
     };
-    let statuses = first.shards.iter().zip(&last.shards).zip(&head.shards);
-    let ages = statuses.map(|((start, end), newest)| {
-        let has_batch = start.batch_count < end.batch_count
+    let statuses = last.shards.iter().zip(&head.shards).enumerate();
+    let ages = statuses.map(|(index, (end, newest))| {
+        // `first` lacks the shards that the zone has gained since.
+        let start_batch_count = first.shards.get(index).map_or(0, |start| start.batch_count);
+        let has_batch = start_batch_count < end.batch_count
             || (first.batches.iter()).any(|batch| batch.source_shard == end.shard);
         let age_ms = (newest.minted_active_time_ms).saturating_sub(end.minted_active_time_ms);
         (has_batch, age_ms)
@@ -208,6 +210,7 @@ impl PrunedBody {
         matches_tier
             && !header.records_key_change()
             && header.recovery_entry().is_none()
+            && header.recorded_configuration().is_none()
             && self.compute_digest() == header.body_digest
     }
 }
@@ -245,7 +248,7 @@ impl Segment<Block> {
 impl Pruner {
     /// Returns the pruner after block 0.
     pub fn new(genesis: &Genesis) -> Self {
-        let zones = genesis.list_children(ChainId::Root);
+        let zones = (0..genesis.zones.len() as u8).map(|index| ChainId::Zone(ZoneId(index)));
         Self {
             zones: zones.map(ChildProgress::at_genesis).collect(),
             receipt_frontier: Frontier::default(),
@@ -267,6 +270,7 @@ impl Pruner {
                 body_digest: block.body.compute_digest(),
             }),
             Body::Root(body) => {
+                self.add_recorded_zones(&block.header);
                 self.apply_root_body(body);
                 Some(self.prune_root_body(body))
             }
@@ -285,6 +289,14 @@ impl Pruner {
             header: block.header.clone(),
             body: Body::Pruned(body),
         })
+    }
+
+    fn add_recorded_zones(&mut self, header: &Header) {
+        let recorded = header.recorded_configuration();
+        for _ in 0..recorded.map_or(0, |approved| approved.configuration.count_zones()) {
+            let zone = ChainId::Zone(ZoneId(self.zones.len() as u8));
+            self.zones.push(ChildProgress::at_genesis(zone));
+        }
     }
 
     fn apply_root_body(&mut self, body: &RootBody) {

@@ -1,5 +1,7 @@
 //! A seeded network whose committees sign whatever a test asks for.
 
+mod growth;
+
 use std::{collections::BTreeMap, sync::Arc};
 
 use rand::{CryptoRng, RngExt};
@@ -60,12 +62,7 @@ impl TestNetwork {
         let mut node_seeds = BTreeMap::new();
         let mut create_committee = |chain: ChainId| {
             let get_public_key = |seed: &[u8; 32]| SigningKey::from_seed(seed).public_key();
-            let mut seeds: Vec<[u8; 32]> = (0..COMMITTEE_SIZE)
-                .map(|index| {
-                    *derive_secret("shardnote test node", &[&encode(&(seed, chain, index))])
-                })
-                .collect();
-            seeds.sort_by_cached_key(get_public_key);
+            let seeds = derive_node_seeds(seed, chain);
             let committee = Committee::new(seeds.iter().map(get_public_key).collect());
             node_seeds.insert(chain, seeds);
             committee
@@ -258,6 +255,7 @@ impl TestNetwork {
             recovery: Default::default(),
             ledger_offset_ms: 0,
             draining_shards: Vec::new(),
+            configuration: None,
         }));
     }
 
@@ -318,6 +316,15 @@ impl TestNetwork {
             descendants: Vec::new(),
         }
     }
+}
+
+/// Returns the Ed25519 seeds of the committee of `chain`, by signer index.
+fn derive_node_seeds(seed: u64, chain: ChainId) -> Vec<[u8; 32]> {
+    let mut seeds: Vec<[u8; 32]> = (0..COMMITTEE_SIZE)
+        .map(|index| *derive_secret("shardnote test node", &[&encode(&(seed, chain, index))]))
+        .collect();
+    seeds.sort_by_cached_key(|seed| SigningKey::from_seed(seed).public_key());
+    seeds
 }
 
 fn derive_treasury_key(seed: u64, shard: ShardId) -> SpendingKey {

@@ -40,7 +40,7 @@ impl HealthLog {
         if (self.reports.last()).is_some_and(|last| now_ms < last.time_ms + PROBE_INTERVAL_MS) {
             return;
         }
-        for chain in nodes.keys.genesis.list_chains() {
+        for chain in nodes.keys.genesis.list_chains_at(0) {
             for (peer, node) in nodes.list_correct_nodes(chain) {
                 let (health, height) = (
                     node.services.assess_health().health,

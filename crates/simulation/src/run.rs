@@ -43,11 +43,13 @@ use super::{
 
 const TICK: Duration = Duration::from_millis(10);
 /// Every second group of this many seeds also draws rollbacks, which make the other faults rarer.
-/// Every second pair of groups also draws slow seats and recoveries.
+/// Every second pair of groups also draws slow seats and recoveries, and every second 4 groups
+/// configurations.
 const SEED_GROUP_SIZE: u64 = 12;
 /// These faults have random streams of their own, so they do not change the other faults of a seed.
 const SLOW_SEAT_STREAM: u64 = 1;
 const RECOVERY_STREAM: u64 = 2;
+const GROWTH_STREAM: u64 = 3;
 const SHARD_COUNT: u8 = 2;
 const TRANSFERS_PER_SECOND: f64 = 3.0;
 const PROBES_PER_SECOND: f64 = 0.3;
@@ -98,6 +100,7 @@ pub fn run_seed(setup: &Setup, seed: u64, options: &SimulationOptions) -> SeedRe
             scenario.add_slow_seats(&mut create_stream(seed, SLOW_SEAT_STREAM));
             scenario.allows_recoveries = true;
         }
+        scenario.has_growth = seed / (4 * SEED_GROUP_SIZE) % 2 == 1;
         scenario
     };
     tracing::debug!(byzantine_nodes = ?scenario.byzantine_nodes, zone_count, "drew the scenario");
@@ -121,9 +124,14 @@ pub fn run_seed(setup: &Setup, seed: u64, options: &SimulationOptions) -> SeedRe
             let rng = create_stream(seed, RECOVERY_STREAM);
             run.nodes.plan_recoveries(rng, run.time_ms(), traffic_ms);
         }
+        if scenario.has_growth {
+            let rng = create_stream(seed, GROWTH_STREAM);
+            run.nodes.plan_growth(rng, run.time_ms(), traffic_ms);
+        }
         run.apply_faults(&scenario, traffic_ms).await;
         let is_settled = |run: &Run| run.workload.is_drained() && run.health.is_recovered();
         run.advance_until("settlement", is_settled).await;
+        (run.advance_until("growth", |run| run.nodes.is_growth_complete())).await;
         run.check_stored_data().await;
         run.finish()
     })
@@ -165,6 +173,7 @@ async fn start_nodes(
     let cluster = Cluster::new(context.child("cluster"), keys, factory).await;
     let rng = ChaCha20Rng::from_rng(rng);
     let mut nodes = Nodes::new(cluster, network, Arc::new(adversary), monitor, rng);
+    nodes.isolates_configurations = scenario.has_growth;
     for peer in peers {
         nodes.start_node(peer).await;
     }
@@ -308,8 +317,10 @@ impl Run {
         self.nodes.restart_failed_nodes(now_ms).await;
         self.nodes.advance_procedures().await;
         self.nodes.advance_recovery(now_ms).await;
+        self.nodes.advance_growth(now_ms).await;
         self.vote_count += (self.nodes.monitor).report_votes(self.workload.checker_mut());
-        for chain in self.genesis.list_chains() {
+        // An added chain has no members, and no faults of its own. The checker compares only its votes.
+        for chain in self.genesis.list_chains_at(0) {
             self.observe_chain(chain, now_ms);
             let tip_height = self.digests[&chain].len() as u64;
             (self.health).observe_committee(&self.nodes, chain, tip_height, now_ms);

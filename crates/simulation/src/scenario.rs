@@ -37,6 +37,8 @@ pub struct Scenario {
     pub faults: Vec<Fault>,
     /// Whether a committee may also lose 4 or more logs.
     pub allows_recoveries: bool,
+    /// Whether configurations add chains.
+    pub has_growth: bool,
 }
 
 fn choose_nodes(chain: ChainId, node_count: usize, rng: &mut impl Rng) -> Vec<PeerId> {

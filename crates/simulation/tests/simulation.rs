@@ -119,6 +119,19 @@ fn transfers_settle_within_3_epochs_behind_three_hostile_leaders_in_every_commit
 }
 
 #[test]
+fn added_chains_become_active_under_faults() {
+    let options = SimulationOptions {
+        first_seed: 48,
+        seed_count: 3,
+        seconds: 15,
+        ..OPTIONS
+    };
+    let result = SETUP.simulate_seeds(&options).unwrap();
+    assert_eq!(result.violations, Vec::<String>::new());
+    assert!(result.counts["added_shard"] >= 3 && result.counts["added_zone"] > 0);
+}
+
+#[test]
 fn seed_replays_the_same_run() {
     let options = SimulationOptions {
         seconds: 4,

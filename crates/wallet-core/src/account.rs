@@ -143,7 +143,7 @@ impl Account {
 
 /// Fails unless the network has `shard`.
 pub fn check_shard(genesis: &Genesis, shard: ShardId) -> Result<()> {
-    let shard_count = genesis.shards.len();
+    let shard_count = genesis.shard_count();
     let shard_genesis = genesis.get_shard(shard);
     (shard_genesis.map(drop)).ok_or_else(|| {
         WalletError::from_invalid_argument(format!(

@@ -50,6 +50,7 @@ mod requests;
 pub mod revision;
 pub mod scan;
 pub mod setup;
+pub mod shard_choice;
 mod spend;
 pub mod spreadsheet;
 mod statement;

@@ -107,7 +107,6 @@ pub(crate) fn build_entry(store: &Store, id: &PaymentId, uri: &PaymentUri) -> Re
             _ => RequestStatus::Paid,
         }
     };
-    let genesis = &store.account.genesis;
     let is_stale = store.read_sync_state()?.is_stale;
     let outcome = match status {
         RequestStatus::Paid | RequestStatus::PaidLate | RequestStatus::Overpaid => Outcome::Paid,
@@ -115,7 +114,7 @@ pub(crate) fn build_entry(store: &Store, id: &PaymentId, uri: &PaymentUri) -> Re
         _ if store.is_expiry_final(uri)? => Outcome::Unpaid,
         _ => Outcome::Wait,
     };
-    let lags = store.list_lagging_chains(genesis.list_shards())?;
+    let lags = store.list_all_lagging_chains()?;
     Ok(RequestEntry {
         outcome: (!is_standing).then_some(outcome),
         final_after_ms: store.estimate_final_timestamp_ms(uri)?,

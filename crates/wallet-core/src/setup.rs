@@ -24,6 +24,7 @@ use crate::{
     headers::find_last_header_before,
     keystore::{EncryptedSecret, KeyDerivation, Secret, ViewOnlyKey},
     platform::Platform,
+    shard_choice::fetch_network_status,
     storage::Storage,
     store::{Cursor, Identity, Store, create_database, open_database},
 };
@@ -111,13 +112,17 @@ impl WalletDefinition {
             self.keys.resolve_shard()?,
         );
         network.check_kind(self.allow_benchmark_network)?;
-        check_shard(&network.genesis, shard)?;
         let committees = CommitteeTracker::new(network.genesis.clone(), &network.key_changes);
         let finder = StartFinder {
             gateways: Gateways::new(&network, &committees, platform)?,
             committees,
             shard,
         };
+        if network.genesis.get_shard(shard).is_none() {
+            // A configuration that the network file lacks may have added it.
+            fetch_network_status(&finder.gateways, &finder.committees).await?;
+        }
+        check_shard(&network.genesis, shard)?;
         let (secret, mnemonic, mut cursor) = match self.keys {
             KeySource::New { kind, .. } => {
                 let cursor = Cursor::from_checkpoint(finder.fetch_checkpoint().await?);
@@ -281,7 +286,7 @@ impl UnlockedWallet {
         platform: Platform,
         read_network: impl FnOnce(&[u8]) -> Option<String>,
     ) -> Result<Self> {
-        let (identity, key_changes) = open_database(&*storage)?;
+        let (identity, key_changes, configurations) = open_database(&*storage)?;
         let secret = identity.encrypted_secret.decrypt(passphrase)?;
         let stored_network =
             Network::from_toml(&identity.network_text).map_err(|_| WalletError::Corrupt {
@@ -292,6 +297,8 @@ impl UnlockedWallet {
             .and_then(|text| Network::from_toml(&text).ok())
             .filter(|network| network.genesis == stored_network.genesis)
             .unwrap_or(stored_network);
+        // The network file wins a conflict.
+        network.genesis.restore_configurations(&configurations).ok();
         let committees = CommitteeTracker::new(network.genesis.clone(), &network.key_changes);
         let gateways = Gateways::new(&network, &committees, &platform)?;
         let (key, spending_key) = secret.derive_keys(identity.shard);

@@ -1,6 +1,5 @@
 //! Derives the key of a passphrase, and creates or restores a wallet.
 
-use rand::seq::IteratorRandom;
 use shardnote_light_wallet::{ReadMethod, check_operator_count, initialize_store};
 use shardnote_protocol::{
     encoding::{decode, encode},
@@ -10,6 +9,7 @@ use shardnote_protocol::{
 use shardnote_wallet_core::{
     KeyDerivation, WalletError,
     setup::{KeySource, NewWallet, WalletDefinition},
+    shard_choice::choose_shard,
 };
 use wasm_bindgen::prelude::*;
 
@@ -59,13 +59,10 @@ impl WalletDraft {
                     shard: None,
                 }
             }
-            None => {
-                let shard = network.genesis.list_shards().choose(&mut rand::rng());
-                KeySource::New {
-                    kind: WalletKind::Light,
-                    shard: shard.expect("a genesis has a shard"),
-                }
-            }
+            None => KeySource::New {
+                kind: WalletKind::Light,
+                shard: choose_shard(&network, &create_platform()).await?,
+            },
         };
         let definition = WalletDefinition {
             network_text,

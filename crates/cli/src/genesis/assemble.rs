@@ -27,7 +27,7 @@ use shardnote_protocol::{
         COMMITTEE_SIZE, Committee, Genesis, GenesisAccount, GenesisParameters, NetworkKind,
         ShardGenesis, Timing,
     },
-    network::{NETWORK_FILE_VERSION, Network},
+    network::{NETWORK_FILE_VERSION, Network, NodeEndpoint},
     signature::PublicKey,
     transaction::Shape,
 };
@@ -261,6 +261,22 @@ fn list_files(directory: &Path, suffix: &str) -> Result<Vec<PathBuf>> {
         }
     }
     Ok(paths)
+}
+
+/// Returns the nodes of each chain that has a descriptor in `directory`, sorted by key.
+pub(crate) fn read_committees(
+    directory: &Path,
+    is_test_network: bool,
+) -> Result<BTreeMap<ChainId, Vec<NodeEndpoint>>> {
+    let descriptors = read_descriptors(directory)?;
+    if !is_test_network {
+        check_independence(&descriptors)?;
+    }
+    let mut committees = BTreeMap::<_, Vec<_>>::new();
+    for descriptor in &descriptors {
+        (committees.entry(descriptor.chain).or_default()).push(descriptor.to_endpoint());
+    }
+    Ok(committees)
 }
 
 /// Returns the descriptors in the order of their chains and keys.

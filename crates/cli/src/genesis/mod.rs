@@ -12,6 +12,7 @@ use serde_json::json;
 use shardnote_command::output::Report;
 use shardnote_protocol::keys::{Mnemonic, SpendingKey};
 
+pub(crate) use self::assemble::read_committees;
 pub use self::{descriptor::Descriptor, operator::read_operator};
 
 /// The steps that create a network of independent operators.

@@ -155,8 +155,15 @@ impl StatusCommand {
         let time = time.unwrap_or_else(|| get_time(network));
 
         let (mut committees, mut nodes) = (BTreeMap::new(), Vec::new());
-        let asked_chains = network.genesis.list_chains().filter(|_| self.asks_nodes);
         let find_tip = |chain| ledger.as_ref()?.find_tip(chain);
+        // Rule GROW-2: the nodes of a pending chain need not be running yet.
+        let is_pending = |chain| {
+            ledger.is_some()
+                && find_tip(chain).is_none()
+                && network.genesis.find_first_configuration(chain) != Some(0)
+        };
+        let asked_chains =
+            (network.genesis.list_chains()).filter(|chain| self.asks_nodes && !is_pending(*chain));
         let answers: Vec<_> = stream::iter(asked_chains)
             .map(async |chain| {
                 (

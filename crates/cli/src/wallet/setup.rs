@@ -11,7 +11,7 @@ use shardnote_command::{
 };
 use shardnote_protocol::{address::TextForm, chain::ShardId, keys::Mnemonic, till::TillKey};
 use shardnote_wallet::{
-    DirectoryStorage, ReadMethod, ViewOnlyKey, Wallet, WalletError, WalletSetup,
+    DirectoryStorage, ReadMethod, ViewOnlyKey, Wallet, WalletError, WalletSetup, choose_shard,
 };
 
 use super::{WalletLocation, account::sync_wallet, messages, results::BalanceResult, secrets};
@@ -20,9 +20,9 @@ use super::{WalletLocation, account::sync_wallet, messages, results::BalanceResu
 pub(super) struct CreateArguments {
     #[command(flatten)]
     network: NetworkArguments,
-    /// The home shard, on which the wallet spends
+    /// The home shard, on which the wallet spends [default: drawn by the shards' weights]
     #[arg(long)]
-    shard: u8,
+    shard: Option<u8>,
     /// Find payments by private queries to 4 operators instead of scanning, as a phone does; only
     /// payments to the wallet's requests are found
     #[arg(long = "light")]
@@ -75,7 +75,15 @@ impl BackupArguments {
 impl CreateArguments {
     pub async fn create_wallet(self, location: &WalletLocation) -> Result<Report> {
         check_directory(location)?;
-        let (shard, is_light) = (ShardId(self.shard), self.is_light);
+        let shard = match self.shard {
+            Some(index) => ShardId(index),
+            None => {
+                let network = read_network(&self.network.network_file)?;
+                network.check_kind(self.network.allow_benchmark_network)?;
+                choose_shard(&network, &(&location.connection.build_options()?).into()).await?
+            }
+        };
+        let is_light = self.is_light;
         let setup = WalletSetup {
             is_light,
             ..self.network.into_setup(location, shard)
@@ -242,9 +250,8 @@ fn list_other_shards(wallet: &Wallet) -> Vec<ShardId> {
         wallet.clear_address().account,
         wallet.list_other_shards(),
     );
-    let shards = genesis
-        .list_shards()
-        .zip(&genesis.shards)
+    let shards = (genesis.list_shards())
+        .filter_map(|shard| Some((shard, genesis.get_shard(shard)?)))
         .filter(|(shard, parameters)| {
             note_shards.contains(shard)
                 || parameters

@@ -9,6 +9,7 @@ mod disks;
 mod exports;
 mod fixtures;
 mod genesis;
+mod growth;
 mod guides;
 mod lifecycle;
 mod light;

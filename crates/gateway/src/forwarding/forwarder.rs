@@ -84,7 +84,7 @@ impl Forwarder {
         screen: ProofScreen,
         forward_node_count: usize,
     ) -> (Self, impl Future<Output = Infallible> + Send + use<I>) {
-        let capacity = (MAX_PENDING_BYTES / genesis.shards.len()).min(MAX_PENDING_BYTES_PER_SHARD);
+        let capacity = (MAX_PENDING_BYTES / genesis.shard_count()).min(MAX_PENDING_BYTES_PER_SHARD);
         let epoch_ms = genesis.timing.epoch_ms;
         let dispatcher = Arc::new(Dispatcher {
             io,

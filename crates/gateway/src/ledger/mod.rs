@@ -3,12 +3,12 @@
 //! The feed keeps each chain's state and recent blocks in memory. Anything older is a query to the
 //! holder of the archive, so a missed update costs time and never an answer.
 
+mod configurations;
 mod seals;
 mod tree_reader;
 mod view;
 mod window;
 
-use std::collections::BTreeMap;
 use std::sync::{Arc, RwLock};
 use std::time::Duration;
 
@@ -17,12 +17,14 @@ use shardnote_api::{ApiError, ChainTip};
 use shardnote_health::Tip;
 use shardnote_protocol::certificate::HeaderProof;
 use shardnote_protocol::chain::ChainId;
+use shardnote_protocol::chain_map::ChainMap;
 use shardnote_protocol::compact::NetworkStatus;
 use shardnote_protocol::genesis::Genesis;
 use shardnote_protocol::tree::Group;
 use tokio::sync::watch;
 use tokio::time::Instant;
 
+use self::configurations::StartedConfigurations;
 pub use self::seals::Seal;
 pub use self::tree_reader::TreeReader;
 pub use self::view::LedgerView;
@@ -47,7 +49,8 @@ pub enum Source {
 /// The followed chains.
 pub struct Ledger {
     pub genesis: Arc<Genesis>,
-    states: BTreeMap<ChainId, watch::Sender<Arc<ChainState>>>,
+    pub configurations: StartedConfigurations,
+    states: ChainMap<watch::Sender<Arc<ChainState>>>,
     window: RwLock<BlockWindow>,
     old_blocks: Cache<(ChainId, u64), Arc<FeedBlock>>,
     /// By chain, level and index.
@@ -58,15 +61,9 @@ pub struct Ledger {
 impl Ledger {
     /// An archive must follow `chains`.
     pub fn new(genesis: Arc<Genesis>, chains: &[ChainId], source: Source) -> Self {
-        let create_state = |&chain: &ChainId| {
-            let state = match &source {
-                Source::Archive(reader) => reader.archive.get_state(chain),
-                Source::Ingest(_) => Arc::default(),
-            };
-            (chain, watch::Sender::new(state))
-        };
-        Self {
-            states: chains.iter().map(create_state).collect(),
+        let ledger = Self {
+            configurations: StartedConfigurations::default(),
+            states: ChainMap::default(),
             window: RwLock::new(BlockWindow::new(Duration::from_millis(
                 genesis.timing.epoch_ms,
             ))),
@@ -74,7 +71,19 @@ impl Ledger {
             groups: Cache::new(CACHED_GROUP_COUNT),
             genesis,
             source,
-        }
+        };
+        chains.iter().for_each(|chain| ledger.add_chain(*chain));
+        ledger
+    }
+
+    /// Makes `chain` a followed one. An archive must follow it.
+    pub fn add_chain(&self, chain: ChainId) {
+        self.states.get_or_insert_with(chain, || {
+            watch::Sender::new(match &self.source {
+                Source::Archive(reader) => reader.archive.get_state(chain),
+                Source::Ingest(_) => Arc::default(),
+            })
+        });
     }
 
     /// Applies the update of a followed chain. Returns whether it has advanced that chain.
@@ -107,11 +116,20 @@ impl Ledger {
 
     /// Returns the followed chains: the root, then zones, then shards.
     pub fn list_chains(&self) -> impl Iterator<Item = ChainId> {
-        self.states.keys().copied()
+        self.states.keys()
+    }
+
+    /// Rule GROW-2: like [`Self::list_chains`], without the added chains of which no block is known. Their
+    /// nodes may not be running yet, which is no fault.
+    pub fn list_running_chains(&self) -> impl Iterator<Item = ChainId> {
+        self.list_chains().filter(|chain| {
+            self.get_state(*chain).height() > 0
+                || self.genesis.find_first_configuration(*chain) == Some(0)
+        })
     }
 
     pub fn is_followed(&self, chain: ChainId) -> bool {
-        self.states.contains_key(&chain)
+        self.states.get(chain).is_some()
     }
 
     /// Returns the state of `chain`, which must be followed.

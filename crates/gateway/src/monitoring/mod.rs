@@ -9,7 +9,6 @@ mod operator_probe;
 mod report;
 mod workload;
 
-use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::fs::File;
 use std::path::PathBuf;
@@ -33,6 +32,7 @@ use shardnote_history::Coverage;
 use shardnote_pir::operator::{TableMetrics, Tables};
 use shardnote_proof::{KEY_DIRECTORY_NAME, get_key_path};
 use shardnote_protocol::chain::ChainId;
+use shardnote_protocol::chain_map::ChainMap;
 use shardnote_protocol::genesis::COMMITTEE_SIZE;
 use shardnote_protocol::header::Header;
 use shardnote_protocol::transaction::Shape;
@@ -56,7 +56,8 @@ const CONTENT_SECURITY_POLICY: &str = "default-src 'self'; img-src data:; frame-
 /// Collects measurements and serves them.
 pub struct Monitor {
     ledger: Arc<Ledger>,
-    chains: BTreeMap<ChainId, ChainMonitor>,
+    committees: Arc<Committees>,
+    chains: ChainMap<ChainMonitor>,
     operators: OperatorProbes,
     has_operator_key: bool,
     lacks_proving_key: AtomicBool,
@@ -108,33 +109,11 @@ impl Monitor {
         server_counters: Arc<ServerCounters>,
         has_operator_key: bool,
     ) -> Self {
-        let create_chain_monitor = |chain| {
-            let committee = committees.get_committee(chain);
-            let clients = committee.clients.iter().cloned();
-            let monitor = ChainMonitor {
-                probes: (clients.zip(0..))
-                    .map(|(client, index)| NodeProbe::new(client, chain, index, committee.epoch))
-                    .collect(),
-                record: Mutex::new(ChainRecord {
-                    certified_tip: Tip::default(),
-                    has_conflict: false,
-                    delivery_time: Instant::now(),
-                    stream_time: None,
-                    stream_idle_ms: 0,
-                    lost_nodes: Default::default(),
-                    submissions: SubmissionWindow::new(ledger.genesis.timing.epoch_ms),
-                }),
-            };
-            (chain, monitor)
-        };
         let epoch = Duration::from_millis(ledger.genesis.timing.epoch_ms);
         Self {
             operators: OperatorProbes::start(&committees.operators, epoch),
-            chains: ledger
-                .genesis
-                .list_chains()
-                .map(create_chain_monitor)
-                .collect(),
+            committees,
+            chains: ChainMap::default(),
             has_operator_key,
             lacks_proving_key: AtomicBool::new(false),
             activity: Mutex::new(RecentActivity::new(ledger.genesis.timing.epoch_ms)),
@@ -149,6 +128,28 @@ impl Monitor {
 
     pub fn workload(&self) -> Arc<WorkloadMetrics> {
         self.counters.workload.clone()
+    }
+
+    /// `chain` must exist. Its idle time counts from the first call.
+    fn get_chain_monitor(&self, chain: ChainId) -> &ChainMonitor {
+        self.chains.get_or_insert_with(chain, || {
+            let committee = self.committees.get_committee(chain);
+            let clients = committee.clients.iter().cloned();
+            ChainMonitor {
+                probes: (clients.zip(0..))
+                    .map(|(client, index)| NodeProbe::new(client, chain, index, committee.epoch))
+                    .collect(),
+                record: Mutex::new(ChainRecord {
+                    certified_tip: Tip::default(),
+                    has_conflict: false,
+                    delivery_time: Instant::now(),
+                    stream_time: None,
+                    stream_idle_ms: 0,
+                    lost_nodes: Default::default(),
+                    submissions: SubmissionWindow::new(self.ledger.genesis.timing.epoch_ms),
+                }),
+            }
+        })
     }
 
     pub fn watch_tables(&self, tables: Arc<Tables>) {
@@ -245,7 +246,10 @@ impl Monitor {
     }
 
     fn lock_record(&self, chain: ChainId) -> MutexGuard<'_, ChainRecord> {
-        self.chains[&chain].record.lock().expect("no update panics")
+        self.get_chain_monitor(chain)
+            .record
+            .lock()
+            .expect("no update panics")
     }
 
     fn get_time(&self) -> ObservationTime {
@@ -346,7 +350,7 @@ impl HealthSource for Monitor {
             time: self.get_time(),
             chains: self
                 .ledger
-                .list_chains()
+                .list_running_chains()
                 .map(|chain| self.observe_chain(chain))
                 .collect(),
             damaged_table_count: self

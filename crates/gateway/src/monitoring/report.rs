@@ -118,10 +118,11 @@ impl StatusReport {
         let (ledger, settlement_latency, activity) = tokio::task::spawn_blocking(compute)
             .await
             .unwrap_or_else(|_| (None, None, RecentActivity::new(time.epoch_ms)));
-        let gateway_progress = (monitor.ledger.list_chains())
+        let running_chains = Vec::from_iter(monitor.ledger.list_running_chains());
+        let gateway_progress = (running_chains.iter().copied())
             .map(|chain| (chain, time.is_recent(monitor.observe_chain(chain).head)))
             .collect();
-        let assessments = (monitor.ledger.list_chains())
+        let assessments = (running_chains.iter().copied())
             .map(|chain| assess_chain(monitor, ledger.as_ref(), chain));
         let committees: BTreeMap<_, _> = join_all(assessments).await.into_iter().collect();
         let (supply, gateway) = (
@@ -146,7 +147,7 @@ impl StatusReport {
             has_asked_all_gateways: false,
         };
         let health = assess_network(&observation);
-        let chains: Vec<_> = (monitor.ledger.list_chains())
+        let chains: Vec<_> = (running_chains.iter().copied())
             .map(|chain| ChainReport::new(monitor, &activity, chain, &observation, &health))
             .collect();
         let report_operator = |name: &String| OperatorReport {
@@ -166,7 +167,8 @@ impl StatusReport {
             network_kind: genesis.kind.name(),
             epoch_ms: genesis.timing.epoch_ms,
             window_ms,
-            chain_count: genesis.list_chains().count(),
+            chain_count: genesis.list_chains().count()
+                - (monitor.ledger.list_chains().count()).saturating_sub(running_chains.len()),
             transactions_per_second: chains
                 .iter()
                 .map(|chain| chain.transactions_per_second)
@@ -190,7 +192,7 @@ async fn assess_chain(
     let cited_tip = ledger.and_then(|ledger| ledger.find_tip(chain));
     let tip =
         cited_tip.filter(|tip| time.is_recent(*tip) && tip.timestamp_ms > own_tip.timestamp_ms);
-    let probes = monitor.chains[&chain].probes.iter().cloned();
+    let probes = monitor.get_chain_monitor(chain).probes.iter().cloned();
     let reports = join_all(probes.map(NodeProbe::fetch_health)).await;
     (
         chain,
@@ -241,7 +243,7 @@ impl BatchReport {
     fn new(ledger: &Ledger) -> Self {
         let (mut burned_count, mut certified_count, mut minted_count) = (0u64, 0u64, u64::MAX);
         let root = ledger.get_state(ChainId::Root);
-        for chain in ledger.list_chains() {
+        for chain in ledger.list_running_chains() {
             match (
                 chain,
                 ledger

@@ -20,6 +20,7 @@ use shardnote_api::{ApiError, ClientOptions};
 use shardnote_pir::operator::OperatorIdentity;
 use shardnote_pir::operator::records::{PreparedSeal, RecentLedger};
 use shardnote_pir::{CohortRequest, MAX_SLOT_COUNT, RecordReply, RecordRequest};
+use shardnote_protocol::chain::ChainId;
 use shardnote_protocol::network::Network;
 use shardnote_protocol::operator::OperatorKey;
 use tokio::sync::{mpsc, watch};
@@ -30,6 +31,7 @@ use self::cohorts::{CohortRunner, NewMember};
 use self::passes::PassQueue;
 use self::peers::CohortPeers;
 use crate::GatewayError;
+use crate::chains::ChainStarter;
 use crate::ledger::Ledger;
 use crate::monitoring::WorkloadMetrics;
 use crate::process::WorkerContext;
@@ -106,16 +108,19 @@ impl RecordService {
         workers: &WorkerContext,
         ledger: &Arc<Ledger>,
         tasks: &mut JoinSet<Task>,
+        chains: &mut ChainStarter,
     ) -> Self {
         let service = Self::new(network, operator_key, client_options, workers, tasks);
         tasks.spawn(feed::follow_seals(ledger.clone(), service.state.clone()));
-        for shard in network.genesis.list_shards() {
-            tasks.spawn(feed::follow_shard(
+        let (ledger, state) = (ledger.clone(), service.state.clone());
+        chains.add_following_part(move |chain| match chain {
+            ChainId::Shard(shard) => Some(Box::pin(feed::follow_shard(
                 ledger.clone(),
-                service.state.clone(),
+                state.clone(),
                 shard,
-            ));
-        }
+            ))),
+            _ => None,
+        });
         service
     }
 

@@ -1,21 +1,20 @@
 //! The complete groups of the shards' local trees and of the root's receipt tree.
 //!
 //! The files are derived from the archive. A group that is missing or damaged is computed again,
-//! by the read that needs it or by [`maintain_trees`].
+//! by the read that needs it or by [`maintain_tree`].
 
 mod file;
 
-use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::ops::Range;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::try_join_all;
 use shardnote_api::ApiError;
 use shardnote_history::SEGMENT_LIMIT;
 use shardnote_protocol::chain::ChainId;
+use shardnote_protocol::chain_map::ChainMap;
 use shardnote_protocol::field::FieldElement;
 use shardnote_protocol::header::Header;
 use shardnote_protocol::poseidon::Domain;
@@ -30,7 +29,7 @@ use crate::archive::Archive;
 
 /// The most groups that one request computes.
 const MAX_REBUILT_GROUP_COUNT: usize = 4096;
-/// The number of leaves whose groups one step of [`maintain_trees`] checks.
+/// The number of leaves whose groups one step of [`maintain_tree`] checks.
 const CHECKED_LEAF_COUNT: u64 = 1 << 14;
 /// The pause between two passes over a whole file.
 const SCRUB_INTERVAL: Duration = Duration::from_secs(7 * 24 * 3600);
@@ -38,7 +37,8 @@ const SCRUB_INTERVAL: Duration = Duration::from_secs(7 * 24 * 3600);
 /// The trees of all followed shards and of the root.
 pub struct Trees {
     archive: Arc<Archive>,
-    files: BTreeMap<ChainId, GroupFile>,
+    directory: PathBuf,
+    files: ChainMap<GroupFile>,
 }
 
 /// Reads one tree. Its methods may block.
@@ -53,15 +53,24 @@ struct GroupReader<'a> {
 
 impl Trees {
     pub fn open(data_directory: &Path, archive: Arc<Archive>) -> Result<Self, GatewayError> {
-        let path = data_directory.join(crate::archive::TREE_DIRECTORY);
-        let chains = archive
-            .list_chains()
-            .filter(|chain| !matches!(chain, ChainId::Zone(_)));
-        let files = chains
-            .map(|chain| Ok((chain, GroupFile::open(&path, *archive.genesis.id(), chain)?)))
-            .collect::<Result<_, _>>()
-            .map_err(|source| GatewayError::File { path, source })?;
-        Ok(Self { archive, files })
+        let trees = Self {
+            archive,
+            directory: data_directory.join(crate::archive::TREE_DIRECTORY),
+            files: ChainMap::default(),
+        };
+        (trees.archive.list_chains()).try_for_each(|chain| trees.add_chain(chain))?;
+        Ok(trees)
+    }
+
+    /// Opens the file of a `chain` that the archive follows. A zone has no tree.
+    pub fn add_chain(&self, chain: ChainId) -> Result<(), GatewayError> {
+        if !matches!(chain, ChainId::Zone(_)) {
+            let path = self.directory.clone();
+            let file = GroupFile::open(&path, *self.archive.genesis.id(), chain)
+                .map_err(|source| GatewayError::File { path, source })?;
+            self.files.get_or_insert_with(chain, || file);
+        }
+        Ok(())
     }
 
     /// Returns the complete groups with `ids` of `chain`, the root or a followed shard. It may block.
@@ -187,15 +196,7 @@ pub fn find_first_height<E>(
 }
 
 /// Checks every file from its start and extends it as the archive grows, and repeats that weekly.
-pub async fn maintain_trees(trees: Arc<Trees>) -> Result<Infallible, GatewayError> {
-    let tasks = trees
-        .files
-        .keys()
-        .map(|&chain| maintain_tree(&trees, chain));
-    Ok(try_join_all(tasks).await?[0])
-}
-
-async fn maintain_tree(trees: &Arc<Trees>, chain: ChainId) -> Result<Infallible, GatewayError> {
+pub async fn maintain_tree(trees: Arc<Trees>, chain: ChainId) -> Result<Infallible, GatewayError> {
     let epoch = Duration::from_millis(trees.archive.genesis.timing.epoch_ms);
     let (mut position, mut start_time) = (0, tokio::time::Instant::now());
     loop {

@@ -3,6 +3,7 @@
 mod captured_shard;
 mod certificates;
 mod cited_committees;
+mod configurations;
 mod key_changes;
 mod ledger_time;
 mod legacy_cited_committees;

@@ -10,7 +10,10 @@ mod writer;
 pub use head::Head;
 pub(crate) use head::{HeadRecord, get_lower_bound};
 
-use crate::{NodeError, membership::get_leader_index, participation::Participation, watch::Watch};
+use crate::{
+    NodeError, configurations::ConfigurationState, membership::get_leader_index,
+    participation::Participation, watch::Watch,
+};
 use commonware_utils::sync::Mutex;
 use head::Failure;
 use repair::Doubts;
@@ -42,6 +45,7 @@ const HEAD_KEY: &[u8] = b"head";
 /// Present while the state table is damaged, or a mix of the head's entries and a snapshot's.
 const INSTALLING_KEY: &[u8] = b"installing";
 const KEY_CHANGES_KEY: &[u8] = b"key_changes";
+const CONFIGURATIONS_KEY: &[u8] = b"configurations";
 
 /// A finalized block, and the certificate of that very block if there is one.
 pub(crate) type StoredBlock = (Arc<Block>, Option<Certificate>);
@@ -76,6 +80,7 @@ struct Shared {
     phase: Watch<Phase>,
     view: AtomicU64,
     received_seal: Mutex<Option<Arc<HeaderProof>>>,
+    configurations: ConfigurationState,
     participation: Mutex<Participation>,
     /// The node answers clients only from a head of at least this view.
     min_served_view: AtomicU64,
@@ -104,6 +109,10 @@ pub(crate) fn write_restored_head(
 impl FinalizedChain {
     pub(crate) fn lock_participation(&self) -> impl std::ops::DerefMut<Target = Participation> {
         self.0.participation.lock()
+    }
+
+    pub(crate) fn configurations(&self) -> &ConfigurationState {
+        &self.0.configurations
     }
 
     /// Loads the chain from `store`, and writes block 0 to an empty one.
@@ -184,6 +193,7 @@ impl FinalizedChain {
             phase: Watch::new(Phase::CatchingUp),
             view: AtomicU64::new(0),
             received_seal: Mutex::default(),
+            configurations: ConfigurationState::default(),
             participation: Mutex::default(),
             min_served_view: AtomicU64::new(u64::MAX),
             start_view: AtomicU64::new(0),

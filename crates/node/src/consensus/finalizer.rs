@@ -79,6 +79,10 @@ impl Finalizer {
         let mut synced_height = self.replica.chain.head().height();
         loop {
             let run = self.archive.wait_for_run().await;
+            (self
+                .replica
+                .prepare_configurations(run.iter().map(|(block, _)| &block.header)))
+            .await;
             for (block, _) in &run {
                 self.replica.batches.fetch_outputs(context, block).await;
             }

@@ -67,7 +67,13 @@ pub(super) async fn decide_notarize_vote(
     if let Err(error) = &signers {
         tracing::warn!(proposed.leader_index, %error, "the proposal cites a replaced committee");
     }
-    let may_vote = is_valid && is_current && signers.is_ok();
+    let approvals = (block.header.recorded_configuration()).map_or(Ok(()), |approved| {
+        replica.check_approvals(approved, proposed.timestamp_ms)
+    });
+    if let Err(error) = &approvals {
+        tracing::warn!(proposed.leader_index, %error, "refused a proposed configuration");
+    }
+    let may_vote = is_valid && is_current && signers.is_ok() && approvals.is_ok();
     if may_vote {
         replica.log.add_block(block);
     }

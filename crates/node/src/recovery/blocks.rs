@@ -147,7 +147,7 @@ impl<E: Runtime> Recovery<E> {
         Ok(())
     }
 
-    async fn run_until<T>(
+    pub(super) async fn run_until<T>(
         &self,
         deadline: SystemTime,
         future: impl Future<Output = T>,
@@ -220,6 +220,7 @@ impl<E: Runtime> Recovery<E> {
     /// Executes and stores the certified blocks of `run`, and returns the new height.
     async fn append_run(&self, run: &mut BlockRun) -> Result<u64, NodeError> {
         let (replica, blocks) = (self.replica.clone(), run.take_certified_blocks());
+        (replica.prepare_configurations(blocks.iter().map(|(block, _)| &block.header))).await;
         let append = move || replica.append_blocks(blocks, |_| None);
         run_blocking(&self.context, append).await
     }

@@ -7,6 +7,7 @@ use shardnote_protocol::{
     block::Block,
     certificate::{HeaderProof, Segment},
     chain::ChainId,
+    configuration::Configuration,
     genesis::COMMITTEE_SIZE,
 };
 use shardnote_store::Entry;
@@ -55,6 +56,21 @@ pub(crate) enum Request {
     IsViewClosed {
         view: u64,
     },
+    /// Asks any neighbor for a configuration that it knows.
+    Configuration {
+        number: u64,
+    },
+}
+
+impl Request {
+    /// Tells whether a member of the own committee may send it, or otherwise one of an adjacent chain.
+    pub fn is_allowed(&self, is_own_committee: bool) -> bool {
+        match self {
+            Self::Configuration { .. } => true,
+            Self::CitedBlock => !is_own_committee,
+            _ => is_own_committee,
+        }
+    }
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -70,6 +86,7 @@ pub(crate) enum Response {
     /// `None` if the peer is no witness.
     Testimony(Option<Testimony>),
     IsViewClosed(bool),
+    Configuration(Configuration),
 }
 
 /// What a peer claims about itself and the requester.

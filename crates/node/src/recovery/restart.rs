@@ -12,7 +12,7 @@ use crate::{
     membership::get_leader_index,
     record_requests::RequestReceiver,
     replica::{Replica, list_logged_blocks},
-    runtime::{Runtime, run_blocking},
+    runtime::{Runtime, get_time_ms, run_blocking},
 };
 use commonware_cryptography::Signer;
 use shardnote_api::recovery::{
@@ -252,6 +252,9 @@ impl<E: Runtime> Recovery<E> {
             RecoveryRequest::ListLoggedBlocks => return self.list_logged_blocks().await,
             RecoveryRequest::CheckBranch(branch) => drop(self.execute_branch(&branch).await?),
             RecoveryRequest::AcceptRecord(signed) => queue_record(replica, *signed)?,
+            RecoveryRequest::RecordConfiguration(approved) => {
+                replica.queue_configuration(*approved, get_time_ms(&self.context))?;
+            }
             _ if !(replica.has_free_space)() => return Err(Refusal::DiskFull),
             RecoveryRequest::ImportBlocks(segments) => self.import_blocks(segments).await?,
             RecoveryRequest::SignRecord(proposal, authorization) => {

@@ -282,6 +282,6 @@ pub fn get_delay_attack_name(bytes: &[u8]) -> Option<&'static str> {
         Response::Blocks(_) => Some("slow_blocks"),
         Response::SnapshotHead(..) | Response::SnapshotChunk(_) => Some("slow_snapshot"),
         Response::Testimony(_) | Response::IsViewClosed(_) => Some("slow_testimony"),
-        Response::Unavailable | Response::CitedBlock(_) => None,
+        Response::Unavailable | Response::CitedBlock(_) | Response::Configuration(_) => None,
     }
 }

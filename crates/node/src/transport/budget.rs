@@ -12,7 +12,8 @@ use commonware_runtime::{Clock, IoBufs, Sink, Stream, telemetry::metrics::Counte
 use commonware_stream::{Receiver, Upgrader};
 use futures::StreamExt;
 use rand::CryptoRng;
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use shardnote_protocol::{chain::ChainId, chain_map::ChainMap, genesis::COMMITTEE_SIZE};
+use std::{sync::Arc, time::Duration};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 /// The unsent bytes for one peer, over all channels.
@@ -87,7 +88,9 @@ struct PeerBudget {
 /// The budgets of all neighbors. They belong to seats, so a new connection does not renew them.
 pub(super) struct Budgets {
     neighbors: Arc<PeerDirectory>,
-    peers: BTreeMap<PeerId, PeerBudget>,
+    local_chain: ChainId,
+    /// By signer index. A committee gets its budgets on first use.
+    committees: ChainMap<[PeerBudget; COMMITTEE_SIZE]>,
     /// How long a connection waits for its budget before it drops a message.
     inbound_timeout: Duration,
     dropped_messages: Counter,
@@ -100,16 +103,9 @@ impl Budgets {
         inbound_timeout: Duration,
         dropped_messages: Counter,
     ) -> Self {
-        let create_budget = |peer: PeerId| {
-            let is_own_committee = peer.chain == local_peer.chain;
-            let budget = PeerBudget {
-                inbound: ChannelId::ALL.map(|id| InboundBudget::new(id, is_own_committee)),
-                outbound_bytes: Arc::new(Semaphore::new(MAX_OUTBOUND_BYTE_COUNT)),
-            };
-            (peer, budget)
-        };
         Self {
-            peers: (neighbors.list_peers().into_iter().map(create_budget)).collect(),
+            local_chain: local_peer.chain,
+            committees: ChainMap::default(),
             neighbors,
             inbound_timeout,
             dropped_messages,
@@ -139,8 +135,17 @@ impl Budgets {
         }
     }
 
+    fn get_budget(&self, PeerId { chain, index }: PeerId) -> &PeerBudget {
+        let create_budget = |_| PeerBudget {
+            inbound: ChannelId::ALL.map(|id| InboundBudget::new(id, chain == self.local_chain)),
+            outbound_bytes: Arc::new(Semaphore::new(MAX_OUTBOUND_BYTE_COUNT)),
+        };
+        let create_budgets = || std::array::from_fn(create_budget);
+        &self.committees.get_or_insert_with(chain, create_budgets)[usize::from(index)]
+    }
+
     fn charge_outbound(&self, key: &PublicKey, message: &Bytes) -> Option<Bytes> {
-        let budget = &self.peers[&self.neighbors.find_peer(key)?];
+        let budget = self.get_budget(self.neighbors.find_peer(key)?);
         let permit = (budget.outbound_bytes.clone()).try_acquire_many_owned(message.len() as u32);
         Some(attach_permit(message.clone(), permit.ok()?))
     }
@@ -197,7 +202,7 @@ impl<R> BudgetedReceiver<R> {
             true => Duration::ZERO,
             false => self.budgets.inbound_timeout,
         };
-        let budget = &self.budgets.peers[&self.peer?].inbound[channel];
+        let budget = &self.budgets.get_budget(self.peer?).inbound[channel];
         let frame = budget.charge_frame(frame, timeout).await;
         self.is_dropping[channel] = frame.is_none();
         frame

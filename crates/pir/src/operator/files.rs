@@ -169,6 +169,16 @@ impl TableFiles {
         borsh::from_slice(&self.read_bytes(name, section_index)?).ok()
     }
 
+    /// Returns the number of sections that the file claims, or 0. The first one fails its checksum if that
+    /// is wrong.
+    pub fn count_sections(&self, name: FileName) -> usize {
+        let read_offset = |directory: &TableDirectory| {
+            u64::deserialize_reader(&mut File::open(directory.get_path(name)).ok()?).ok()
+        };
+        let first_offset = self.directory.as_ref().and_then(read_offset);
+        (first_offset.unwrap_or(0) as usize / size_of::<u64>()).saturating_sub(1)
+    }
+
     /// Tells whether the file has `section_count` intact sections.
     pub fn verify_file(&self, name: FileName, section_count: usize) -> bool {
         (0..section_count).all(|index| self.read_bytes(name, index).is_some())

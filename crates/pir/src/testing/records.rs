@@ -327,6 +327,7 @@ fn build_header(chain: ChainId, height: u64, timestamp_ms: u64, summary: Summary
             ledger_offset_ms: 0,
             recovery: Default::default(),
             draining_shards: Vec::new(),
+            configuration: None,
         })),
     }
 }

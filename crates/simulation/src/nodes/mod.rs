@@ -5,12 +5,13 @@ use std::{collections::BTreeMap, sync::Arc};
 use rand_chacha::ChaCha20Rng;
 use shardnote_node::{
     Membership, NodeError, NodeHandle, PeerId,
-    testing::{Cluster, LiveNode, list_peers},
+    testing::{Cluster, LiveNode, list_peers, reload_membership},
 };
 use shardnote_protocol::{chain::ChainId, testing::TestNetwork};
 
 use self::{
     disks::{DiskRecords, MachineImage},
+    growth::GrowthProcedure,
     procedures::Procedure,
     recoveries::RecoveryProcedure,
 };
@@ -22,6 +23,7 @@ use super::{
 };
 
 mod disks;
+mod growth;
 mod injection;
 mod procedures;
 mod recoveries;
@@ -47,6 +49,9 @@ pub struct Nodes {
     /// By the index of the fault.
     procedures: BTreeMap<usize, Procedure>,
     recovery: Option<RecoveryProcedure>,
+    growth: Option<GrowthProcedure>,
+    /// Whether each start of a node forgets the configurations that are not in its store.
+    pub isolates_configurations: bool,
     /// The index of the fault that has set each wrong clock.
     clock_faults: BTreeMap<PeerId, usize>,
     /// Of the nodes whose network file has a key change.
@@ -79,6 +84,8 @@ impl Nodes {
             victims: BTreeMap::new(),
             procedures: BTreeMap::new(),
             recovery: None,
+            growth: None,
+            isolates_configurations: false,
             clock_faults: BTreeMap::new(),
             memberships: BTreeMap::new(),
             restart_times_ms: BTreeMap::new(),
@@ -115,11 +122,14 @@ impl Nodes {
         });
         self.cancel_write_failures(peer);
         let transport = self.network.connect_node(peer, handler);
-        let membership = self.memberships.get(&peer);
+        let (membership, is_isolated) = (self.memberships.get(&peer), self.isolates_configurations);
         (self.cluster)
             .start_modified_node(peer, |inputs| {
                 inputs.transport = transport;
                 inputs.membership = membership.unwrap_or(&inputs.membership).clone();
+                if is_isolated {
+                    inputs.membership = reload_membership(&inputs.membership);
+                }
             })
             .await;
         (self.adversary).set_chain(peer, &self.cluster.nodes[&peer].chain);

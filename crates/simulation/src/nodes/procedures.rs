@@ -27,6 +27,7 @@ impl Nodes {
             .map(|procedure| procedure.remaining_nodes.len())
             .sum::<usize>()
             + self.count_recovery_steps()
+            + self.count_growth_steps()
     }
 
     pub(super) fn has_procedure(&self, chain: ChainId) -> bool {

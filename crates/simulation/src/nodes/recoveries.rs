@@ -245,7 +245,7 @@ impl Nodes {
         }
         // The record of another chain may have to inherit this one (rule RESTART-3).
         if recovery.rng.random() {
-            let chains = Vec::from_iter(self.keys.genesis.list_chains());
+            let chains = Vec::from_iter(self.keys.genesis.list_chains_at(0));
             recovery.chain = choose_value(&chains, &mut recovery.rng);
         }
         recovery.next_loss_ms = now_ms + recovery.rng.random_range(0..3000);

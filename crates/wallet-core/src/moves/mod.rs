@@ -65,7 +65,6 @@ impl Moves<'_> {
     ) -> Result<Mnemonic> {
         let payer = self.0.payer();
         payer.get_spending_key()?;
-        check_shard(self.0.genesis(), shard)?;
         if shard == self.0.shard() {
             let detail = format!("the wallet is already on shard={shard}");
             return Err(WalletError::from_invalid_argument(detail));
@@ -74,6 +73,8 @@ impl Moves<'_> {
         if finish_pending_transactions(payer, options).await?.is_stale && !options.allow_delay {
             return Err(payer.context.account.build_stale_error());
         }
+        // The sync has shown any configuration that adds the shard.
+        check_shard(self.0.genesis(), shard)?;
         let first_day = payer.context.write_store(move |store| {
             if store.read_move_state()?.is_none() {
                 check_payrolls_finished(store)?;

@@ -252,6 +252,7 @@ fn check_due_rows<'a>(
             operation: Operation::Private(vec![output.clone()]),
         };
         request.validate(store.account)?;
+        request.check_shards(store.account)?;
         check_unexpired(output, anchor)?;
         check_invoice(store, output, id)
     };

@@ -35,6 +35,7 @@ pub fn plan_request(
     allow_delay: bool,
     plan: impl FnOnce(DueRequest) -> Result<Step>,
 ) -> Result<Step> {
+    request.check_shards(store.account)?;
     let PaymentRequest { id, mut operation } = request;
     check_payroll_id(store, &id, &operation)?;
     let Some(resources) = remove_paid_parts(store, &id, &mut operation)? else {

@@ -162,6 +162,15 @@ impl PaymentRequest {
         }
     }
 
+    /// Fails unless each payee's shard exists. It follows the move to the newest anchor, which has shown
+    /// any new configuration, so a new shard causes no request (rule PRIV-3).
+    pub fn check_shards(&self, account: &Account) -> Result<()> {
+        let Operation::Private(outputs) = &self.operation else {
+            return Ok(());
+        };
+        (outputs.iter()).try_for_each(|output| check_shard(&account.genesis, output.address.shard))
+    }
+
     pub fn validate(&self, account: &Account) -> Result<()> {
         if self.id == PaymentId::default() {
             return Err(WalletError::EmptyPaymentId);
@@ -201,7 +210,6 @@ fn validate_outputs(account: &Account, outputs: &[PlannedOutput]) -> Result<()> 
         ..
     } in outputs
     {
-        check_shard(&account.genesis, address.shard)?;
         if *value == 0 {
             return Err(WalletError::ZeroAmount);
         }

@@ -72,6 +72,7 @@ pub(crate) async fn review_transfer(
     }
     let anchored_at = payer.context.clock.monotonic_time();
     payer.refresh_attempts(&request, options).await?;
+    request.check_shards(&payer.context.account)?;
     let (id, operation) = (&request.id, Some(&request.operation));
     let pending_ids = (payer.context).read_store(|store| store.list_pending_transaction_ids());
     let stored_quote = match pending_ids.await?.is_empty() {

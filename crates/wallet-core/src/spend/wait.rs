@@ -50,7 +50,7 @@ impl Progress {
         let now_ms = store.read_cursor()?.timestamp_ms();
         let is_minted_everywhere = |epoch| {
             statuses.as_ref().is_some_and(|statuses| {
-                genesis.list_shards().all(|shard| {
+                statuses.list_active_shards(genesis).all(|shard| {
                     statuses.get_minted_epoch(shard) >= epoch
                         || statuses.get_lag_ms(shard) > MAX_MINT_LAG_EPOCH_COUNT * epoch_ms
                 })
@@ -121,9 +121,7 @@ pub(super) async fn report_delays(
                 lag_ms,
             }]);
         }
-        let is_any_lagging = !store
-            .list_lagging_chains(store.account.genesis.list_shards())?
-            .is_empty();
+        let is_any_lagging = !store.list_all_lagging_chains()?.is_empty();
         let Some(id) = id.filter(|_| is_any_lagging) else {
             return Ok(Vec::new());
         };

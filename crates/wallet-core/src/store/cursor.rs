@@ -154,6 +154,15 @@ impl ShardStatuses {
         }
     }
 
+    /// Rule GROW-2: returns the shards that can have members.
+    pub fn list_active_shards(&self, genesis: &Genesis) -> impl Iterator<Item = ShardId> {
+        let statuses = self
+            .shards
+            .iter()
+            .filter(|status| !genesis.is_pending(status));
+        statuses.map(|status| status.shard)
+    }
+
     /// Returns the newest epoch that `shard` has reported as minted.
     pub fn get_minted_epoch(&self, shard: ShardId) -> u64 {
         (self.shards.get(usize::from(shard.0))).map_or(0, |status| status.minted_epoch)

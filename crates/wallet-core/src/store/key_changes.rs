@@ -4,7 +4,7 @@
 
 use shardnote_protocol::committee_tracker::KnownChange;
 
-use super::{Store, sql::Blob};
+use super::{Store, configurations::save_configurations, sql::Blob};
 use crate::{error::Result, storage::SqlTransaction};
 
 pub(super) fn read_key_changes(sql: &dyn SqlTransaction) -> Result<Vec<KnownChange>> {
@@ -31,11 +31,23 @@ pub(super) fn write_key_changes(sql: &dyn SqlTransaction, changes: &[KnownChange
 }
 
 impl Store<'_> {
-    /// Merges what this process has learned with what other processes have stored.
+    /// Merges what this process has learned with what other processes have stored, and stores new
+    /// configurations.
     pub(crate) fn save_key_changes(&self) -> Result<()> {
         let (committees, stored) = (&self.account.committees, read_key_changes(self.sql)?);
+        save_configurations(self.sql, committees.genesis())?;
         committees.restore_changes(&stored);
-        match committees.list_changes() {
+        // Another process may have stored the changes of a chain that this one does not know.
+        let is_unknown = |known: &&KnownChange| {
+            committees
+                .genesis()
+                .get_committee(known.change.chain)
+                .is_none()
+        };
+        let mut changes = committees.list_changes();
+        changes.extend(stored.iter().filter(is_unknown).cloned());
+        changes.sort_by_key(|known| known.change.chain);
+        match changes {
             changes if changes == stored => Ok(()),
             changes => write_key_changes(self.sql, &changes),
         }

@@ -17,6 +17,12 @@ pub struct ChainLag {
 }
 
 impl Store<'_> {
+    /// Returns the chains that delay payments between any two shards that are not pending.
+    pub fn list_all_lagging_chains(&self) -> Result<Vec<ChainLag>> {
+        let (genesis, statuses) = (&self.account.genesis, self.read_shard_statuses()?);
+        self.list_lagging_chains(statuses.iter().flat_map(|s| s.list_active_shards(genesis)))
+    }
+
     /// Returns the chains that delay payments between `shards` and other shards. A shard's mints
     /// reach the root through its zone, so a zone all of whose shards lag is named in their place.
     pub fn list_lagging_chains(

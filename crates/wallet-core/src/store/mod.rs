@@ -1,6 +1,7 @@
 //! The wallet's tables. `schema.sql` and its migrations describe them.
 
 mod calls;
+mod configurations;
 mod cursor;
 mod deferred;
 mod expiry;

@@ -1,10 +1,13 @@
 //! Creates, opens and migrates the database.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use shardnote_protocol::{chain::ShardId, committee_tracker::KnownChange};
+use shardnote_protocol::{
+    chain::ShardId, committee_tracker::KnownChange, configuration::Configuration,
+};
 
 use super::{
     Cursor, Store,
+    configurations::{read_configurations, save_configurations},
     key_changes::{read_key_changes, write_key_changes},
     legacy_payrolls::fill_payroll_plans,
     notes::fill_received_outputs,
@@ -149,6 +152,7 @@ pub fn insert_wallet(
         &[&Blob(cursor)],
     )?;
     write_key_changes(&*sql, &account.committees.list_changes())?;
+    save_configurations(&*sql, &account.genesis)?;
     initialize(&Store {
         sql: &*sql,
         storage,
@@ -159,8 +163,11 @@ pub fn insert_wallet(
     sql.commit()
 }
 
-/// Migrates the wallet that `storage` holds, and returns its identity and the key changes it knows.
-pub fn open_database(storage: &dyn Storage) -> Result<(Identity, Vec<KnownChange>)> {
+/// Migrates the wallet that `storage` holds, and returns its identity and the key changes and
+/// configurations that it knows.
+pub fn open_database(
+    storage: &dyn Storage,
+) -> Result<(Identity, Vec<KnownChange>, Vec<Configuration>)> {
     let schema_version = read_schema_version(&*storage.begin_transaction(Access::Read)?)?;
     if ![0, SCHEMA_VERSION].contains(&schema_version) {
         let sql = storage.begin_transaction(Access::Write)?;
@@ -173,5 +180,9 @@ pub fn open_database(storage: &dyn Storage) -> Result<(Identity, Vec<KnownChange
     let identity = identity.ok_or(WalletError::Corrupt {
         detail: "its keys are missing",
     })?;
-    Ok((identity, read_key_changes(&*sql)?))
+    Ok((
+        identity,
+        read_key_changes(&*sql)?,
+        read_configurations(&*sql)?,
+    ))
 }

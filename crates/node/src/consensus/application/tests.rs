@@ -3,6 +3,7 @@
 use super::*;
 use crate::{
     Backlog, EntrySource, FinalizedChain, Membership, PeerTable,
+    consensus::timestamp::decide_notarize_vote,
     log::Log,
     testing::{MemoryLogFiles, create_runner},
     timing::Timing,
@@ -15,7 +16,7 @@ use shardnote_ledger::{ChainState, testing::TestLedger};
 use shardnote_proof::testing::generate_transaction;
 use shardnote_protocol::{
     block::Body,
-    chain::{ChainId, ShardId},
+    chain::{ChainId, ShardId, ZoneId},
     committee_tracker::CommitteeTracker,
     field::FieldElement,
     note::Nullifier,
@@ -228,5 +229,51 @@ fn an_abandoned_block_does_not_spend_a_nullifier() {
         fixture.finalize_block(&voter, &sibling);
         let fork = [&abandoned_child, &abandoned];
         assert_eq!(fixture.verify_blocks(&voter, &fork).await, None);
+    });
+}
+
+/// Rule CONFIG-1.
+#[test]
+fn notarizes_a_configuration_only_with_seven_approvals_and_never_a_rival_of_a_known_one() {
+    run_test(async |mut fixture| {
+        let voter = fixture.start_chain_voter(ChainId::Root);
+        let [approved, rival] = [0, 1].map(|zone| fixture.ledger.network.propose_growth(&[zone]));
+        let mut incomplete = approved.clone();
+        incomplete.approvals.pop();
+        let decide_vote = async |approved| {
+            let executed = (fixture.ledger).build_block(ChainId::Root, |builder| {
+                builder.record_configuration(approved)
+            });
+            let (context, block) = (&fixture.context, executed.unwrap().block);
+            assert_eq!(fixture.verify_blocks(&voter, &[&block]).await, Some(true));
+            decide_notarize_vote(context, &voter.replica, &voter.pending, &block, true).await
+        };
+        assert!(!decide_vote(&incomplete).await);
+        assert!(decide_vote(&approved).await && decide_vote(&rival).await);
+
+        let genesis = &fixture.ledger.network.genesis;
+        (genesis.restore_configurations([&approved.configuration])).unwrap();
+        assert!(decide_vote(&incomplete).await && !decide_vote(&rival).await);
+    });
+}
+
+/// Rule CONFIG-4.
+#[test]
+fn a_zone_gives_no_verdict_on_a_configuration_that_it_does_not_know() {
+    run_test(async |mut fixture| {
+        let zone = ChainId::Zone(ZoneId(0));
+        let voter = fixture.start_chain_voter(zone);
+        // The leader's genesis is another value than the voter's.
+        fixture.ledger = TestLedger::new(TestNetwork::new(0, 2, 1));
+        let approved = fixture.ledger.network.propose_growth(&[0]);
+        fixture.ledger.record_configuration(&approved).unwrap();
+        let executed = (fixture.ledger).build_block(zone, |builder| builder.adopt_configuration(1));
+        let block = executed.unwrap().block;
+        assert_eq!(fixture.verify_blocks(&voter, &[&block]).await, None);
+
+        let seal = &fixture.ledger.chains[&ChainId::Root].state.header;
+        let (chain, genesis) = (&voter.replica.chain, &voter.replica.membership.genesis);
+        chain.configurations().observe_header(genesis, seal);
+        assert_eq!(fixture.verify_blocks(&voter, &[&block]).await, Some(true));
     });
 }

@@ -53,7 +53,7 @@ impl Tables {
         let name = FileName::PayerRecords { page_index };
         if !self
             .files
-            .verify_file(name, self.genesis.list_shards().count())
+            .verify_file(name, self.count_payer_sections(name))
         {
             let end = (page_index + 1) * self.geometry.page_size();
             let index = self.read_page_index(end)?;
@@ -66,6 +66,14 @@ impl Tables {
                 .write_file(name, || tables.iter().map(encode_section).collect());
         }
         Ok(())
+    }
+
+    /// Returns the number of shards that a file of payer records has. A shard that was added after the file
+    /// was written has no record in its page.
+    fn count_payer_sections(&self, name: FileName) -> usize {
+        self.files
+            .count_sections(name)
+            .max(self.genesis.shards.len())
     }
 
     pub(super) fn read_stored_summary(&self, page_index: u64) -> Option<PageSummary> {
@@ -168,6 +176,7 @@ impl Tables {
         }
         let name = page_index.map(|page_index| FileName::PayerRecords { page_index });
         self.cache.get_or_load(key, || {
+            let name = name.filter(|name| usize::from(shard.0) < self.count_payer_sections(*name));
             self.read_or_build(name, shard.0.into(), || {
                 self.build_payer_table(&*self.read_page_index(end)?, shard)
             })

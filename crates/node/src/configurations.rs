@@ -1,0 +1,126 @@
+//! The node's part in rules CONFIG-1 and CONFIG-3: which configuration it proposes, votes for and needs.
+
+use crate::{replica::Replica, watch::Watch};
+use commonware_utils::sync::Mutex;
+use shardnote_ledger::{BlockBuilder, LedgerError};
+use shardnote_protocol::{
+    chain::ChainId,
+    configuration::{ApprovedConfiguration, ConfigurationError},
+    genesis::Genesis,
+    header::{ConfigurationStamp, Header},
+};
+
+/// What the tasks of a node share about configurations. The known ones are in the genesis.
+#[derive(Default)]
+pub(crate) struct ConfigurationState {
+    /// The highest stamp of a verified seal, or of a final block of the own chain.
+    pub certified_stamp: Watch<Option<ConfigurationStamp>>,
+    /// The number of the newest configuration whose chains the node is connected to.
+    pub applied_number: Watch<u64>,
+    /// On the root, the last one that an operator has submitted.
+    submitted: Mutex<Option<ApprovedConfiguration>>,
+}
+
+impl ConfigurationState {
+    /// `header` must be final, and of the root or the own chain.
+    pub fn observe_header(&self, genesis: &Genesis, header: &Header) {
+        let Some(stamp) = header.stamp().filter(|stamp| stamp.number > 0) else {
+            return;
+        };
+        // After a gap, the download fetches this configuration too.
+        genesis.adopt_recorded_configuration(header).ok();
+        let is_newer = |known: &Option<ConfigurationStamp>| {
+            known.is_none_or(|known| known.number < stamp.number)
+        };
+        if self.certified_stamp.read(is_newer) {
+            self.certified_stamp.update(|known| {
+                if is_newer(known) {
+                    *known = Some(*stamp);
+                }
+            });
+        }
+    }
+
+    /// Returns once the configuration with `number` is known.
+    pub async fn wait_for_number(&self, genesis: &Genesis, number: u64) {
+        let is_known = |_: &u64| genesis.get_stamp(number).ok();
+        self.applied_number.wait_for(is_known).await;
+    }
+}
+
+impl Replica {
+    /// Returns once the final blocks with `headers` can be executed.
+    pub async fn prepare_configurations(&self, headers: impl Iterator<Item = &Header>) {
+        let (state, genesis) = (self.chain.configurations(), &self.membership.genesis);
+        let mut number = 0;
+        for header in headers.filter(|header| header.shard_summary().is_none()) {
+            state.observe_header(genesis, header);
+            number = header.configuration_number();
+        }
+        state.wait_for_number(genesis, number).await;
+    }
+
+    /// Rule CONFIG-1: the voting condition of a root block at `timestamp_ms` that records `approved`.
+    ///
+    /// A known configuration was recorded in a block that a recovery has abandoned. Its chains may be
+    /// running, so no other can take its number, and it needs no approval again.
+    pub fn check_approvals(
+        &self,
+        approved: &ApprovedConfiguration,
+        timestamp_ms: u64,
+    ) -> Result<(), LedgerError> {
+        let (genesis, number) = (&self.membership.genesis, approved.configuration.number);
+        match genesis.get_configuration(number) {
+            Some(known) if *known == approved.configuration => Ok(()),
+            Some(_) => Err(ConfigurationError::Conflict { number }.into()),
+            None => {
+                let seats = self.committees.get_newest_seats(ChainId::Root)?;
+                Ok(approved.verify_approvals(genesis.id(), &seats, timestamp_ms)?)
+            }
+        }
+    }
+
+    /// Keeps `approved` for the root blocks that this node proposes.
+    pub fn queue_configuration(
+        &self,
+        approved: ApprovedConfiguration,
+        now_ms: u64,
+    ) -> Result<(), LedgerError> {
+        let (genesis, chain) = (&self.membership.genesis, self.membership.local_peer.chain);
+        if chain != ChainId::Root {
+            return Err(LedgerError::WrongTier { chain });
+        }
+        self.check_approvals(&approved, now_ms)?;
+        if genesis.get_stamp(approved.configuration.number).is_err() {
+            genesis.check_configuration(&genesis.newest_stamp(), &approved.configuration)?;
+            *self.chain.configurations().submitted.lock() = Some(approved);
+        }
+        Ok(())
+    }
+
+    /// Makes the child of `parent` at `timestamp_ms` record or adopt a configuration, if one is due.
+    pub fn add_configuration(
+        &self,
+        builder: &mut BlockBuilder<'_>,
+        parent: &Header,
+        timestamp_ms: u64,
+    ) -> Result<(), LedgerError> {
+        let (genesis, number) = (&self.membership.genesis, parent.configuration_number());
+        let newest_number = genesis.newest_stamp().number;
+        match parent.chain {
+            ChainId::Zone(_) if newest_number > number => {
+                builder.adopt_configuration(newest_number)
+            }
+            ChainId::Root => {
+                let abandoned = genesis.get_configuration(number + 1).cloned();
+                let abandoned = abandoned.map(ApprovedConfiguration::new);
+                let next =
+                    abandoned.or_else(|| self.chain.configurations().submitted.lock().clone());
+                next.filter(|approved| approved.configuration.number == number + 1)
+                    .filter(|approved| self.check_approvals(approved, timestamp_ms).is_ok())
+                    .map_or(Ok(()), |approved| builder.record_configuration(&approved))
+            }
+            _ => Ok(()),
+        }
+    }
+}

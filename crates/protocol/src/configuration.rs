@@ -1,0 +1,204 @@
+//! The changes to a running network that the root chain records (rules CONFIG-1 to CONFIG-4).
+//!
+//! Configuration 0 is the genesis. Each later one names the digest of its predecessor, so the stamp in a
+//! certified root header authenticates all configurations up to its own.
+
+mod download;
+mod known;
+mod rules;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+pub use self::download::ConfigurationDownload;
+pub(crate) use self::known::KnownConfigurations;
+use crate::{
+    certificate::CertificateError,
+    chain::{ChainId, MAX_SHARD_COUNT, NetworkId, ShardId, ZoneId},
+    digest::Digest,
+    encoding::encode,
+    genesis::COMMITTEE_SIZE,
+    key_change::Seats,
+    network::NodeEndpoint,
+    quorum::verify_quorum,
+    signature::{PublicKey, Signature, SigningKey},
+};
+
+/// A configuration is in one root header, which shards and wallets receive. This fits 40 committees.
+pub const MAX_CONFIGURATION_SIZE: usize = 48 << 10;
+/// Bounds what every verifier stores.
+pub const MAX_CONFIGURATION_COUNT: u64 = 1024;
+/// A zone or the root gains no child beyond this count. Its nodes reserve the connections at their start.
+pub const MAX_GROWN_CHILD_COUNT: usize = 16;
+/// The weight of a shard for which no configuration has set one.
+pub const DEFAULT_SHARD_WEIGHT: u16 = 100;
+
+/// The difference between two consecutive configurations.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Configuration {
+    pub number: u64,
+    /// The network id in configuration 1.
+    pub previous_digest: Digest,
+    /// The approvals count only in a block with an earlier timestamp.
+    pub expires_at_ms: u64,
+    pub changes: Vec<Change>,
+}
+
+/// One change of a configuration. A new chain takes the next free index.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(tag = "kind", rename_all = "snake_case", deny_unknown_fields)]
+pub enum Change {
+    AddZone {
+        /// Sorted by key.
+        nodes: Vec<NodeEndpoint>,
+    },
+    /// Rule GROW-1: the shard opens without money.
+    AddShard {
+        zone: ZoneId,
+        treasury: PublicKey,
+        /// Sorted by key.
+        nodes: Vec<NodeEndpoint>,
+    },
+    /// New wallets choose a shard with a probability in proportion to its weight.
+    SetWeight { shard: ShardId, weight: u16 },
+}
+
+/// A configuration with the signatures of the root's seats.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ApprovedConfiguration {
+    /// Signer indexes, strictly increasing, with their signatures.
+    pub approvals: Vec<(u8, Signature)>,
+    pub configuration: Configuration,
+}
+
+/// Why a configuration cannot be recorded or adopted.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ConfigurationError {
+    /// Not a verdict: the caller must fetch the configuration.
+    #[error("CONFIG-3: the configuration with number={number} is not known yet")]
+    Unknown { number: u64 },
+    #[error("CONFIG-3: another configuration has number={number}")]
+    Conflict { number: u64 },
+    #[error(
+        "CONFIG-1: the configuration with number={number} does not follow the one with previous_number={previous_number}"
+    )]
+    NotNext { number: u64, previous_number: u64 },
+    #[error("CONFIG-1: the approvals have expired at expires_at_ms={expires_at_ms}")]
+    Expired { expires_at_ms: u64 },
+    #[error("CONFIG-1: the root's current keys have not approved the configuration: {cause}")]
+    Unapproved { cause: Box<CertificateError> },
+    #[error("CONFIG-2: the configuration has no change")]
+    Empty,
+    #[error(
+        "CONFIG-2: the configuration has size={size} bytes; the limit is {MAX_CONFIGURATION_SIZE}, so split it"
+    )]
+    TooLarge { size: usize },
+    #[error(
+        "CONFIG-2: the network has reached its limit of {MAX_CONFIGURATION_COUNT} configurations"
+    )]
+    TooMany,
+    #[error("CONFIG-2: the network would have more than {MAX_SHARD_COUNT} shards")]
+    TooManyShards,
+    #[error("CONFIG-2: chain={chain} would have more than {MAX_GROWN_CHILD_COUNT} children")]
+    TooManyChildren { chain: ChainId },
+    #[error("CONFIG-2: chain={chain} does not exist")]
+    UnknownChain { chain: ChainId },
+    #[error("CONFIG-2: the new chain={chain} has no shard")]
+    EmptyZone { chain: ChainId },
+    #[error(
+        "CONFIG-2: the committee of chain={chain} must have {COMMITTEE_SIZE} valid public keys in sorted order"
+    )]
+    Committee { chain: ChainId },
+    #[error("CONFIG-2: public_key={key:?} of chain={chain} has had a seat before")]
+    RepeatedKey { chain: ChainId, key: PublicKey },
+    #[error("CONFIG-2: the treasury of chain={chain} is not a curve point or has small order")]
+    InvalidTreasury { chain: ChainId },
+    #[error("CONFIG-2: every shard would have weight=0, so nobody could create a wallet")]
+    NoOpenShard,
+}
+
+impl Configuration {
+    /// Returns the digest that stamps and approvals name.
+    pub fn compute_digest(&self) -> Digest {
+        Digest::from_value("shardnote 4 configuration", self)
+    }
+
+    /// Returns the nodes of the new chains.
+    pub fn list_nodes(&self) -> impl Iterator<Item = &NodeEndpoint> {
+        self.changes.iter().flat_map(|change| match change {
+            Change::AddZone { nodes } | Change::AddShard { nodes, .. } => nodes.as_slice(),
+            Change::SetWeight { .. } => &[],
+        })
+    }
+
+    /// Returns the number of new zones.
+    pub fn count_zones(&self) -> usize {
+        (self.changes.iter())
+            .filter(|change| matches!(change, Change::AddZone { .. }))
+            .count()
+    }
+}
+
+impl ApprovedConfiguration {
+    /// Returns `configuration` without an approval.
+    pub fn new(configuration: Configuration) -> Self {
+        Self {
+            approvals: Vec::new(),
+            configuration,
+        }
+    }
+
+    /// Adds the approval of `key`, and returns its signer index, if it has one of the root's `seats`.
+    pub fn add_approval(
+        &mut self,
+        network_id: &NetworkId,
+        seats: &Seats,
+        key: &SigningKey,
+    ) -> Option<u8> {
+        let public_key = key.public_key();
+        let index = seats.members.iter().position(|key| *key == public_key)? as u8;
+        let (namespace, message) = self.encode_approval(network_id);
+        self.approvals.retain(|(signer, _)| *signer != index);
+        (self.approvals).push((index, key.sign(&namespace, &message.0)));
+        self.approvals.sort_by_key(|(signer, _)| *signer);
+        Some(index)
+    }
+
+    /// Tells whether `approval` is a signature by the key that its signer index has in `seats`.
+    pub fn verify_approval(
+        &self,
+        network_id: &NetworkId,
+        seats: &Seats,
+        (signer_index, signature): &(u8, Signature),
+    ) -> bool {
+        let (namespace, message) = self.encode_approval(network_id);
+        (seats.members.get(usize::from(*signer_index)))
+            .is_some_and(|key| key.verify(&namespace, &message.0, signature))
+    }
+
+    /// Rule CONFIG-1: 7 of the root's `seats` have approved, and that has not expired at `timestamp_ms`.
+    pub fn verify_approvals(
+        &self,
+        network_id: &NetworkId,
+        seats: &Seats,
+        timestamp_ms: u64,
+    ) -> Result<(), ConfigurationError> {
+        let expires_at_ms = self.configuration.expires_at_ms;
+        if timestamp_ms >= expires_at_ms {
+            return Err(ConfigurationError::Expired { expires_at_ms });
+        }
+        let (namespace, message) = self.encode_approval(network_id);
+        verify_quorum(&seats.members, &namespace, &message.0, &self.approvals).map_err(|cause| {
+            let cause = Box::new(cause);
+            ConfigurationError::Unapproved { cause }
+        })
+    }
+
+    /// Returns the namespace and the message that approvals sign.
+    fn encode_approval(&self, network_id: &NetworkId) -> (Vec<u8>, Digest) {
+        let namespace = encode(&("shardnote 4 configuration approval", network_id));
+        (namespace, self.configuration.compute_digest())
+    }
+}
