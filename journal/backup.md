@@ -26,6 +26,10 @@ The committees and gateways held the only copies of the ledger. An operator's er
   branch can be shorter than the stored one while they already cite it.
 - **`recovery network` runs the existing steps.** By hand, 73 chains need 73 proposals, 511 signatures and 73 applications in a fixed order.
 
+## What failed
+
+The first interval was 5 s. On a machine with a load average of 200 on 32 cores, the backup's age then reached 10.2 s. It is now 3 s.
+
 ## Not done
 
-Old increments are neither pruned nor merged. A year has 6 million of them, and a restore opens each twice.
+Old increments are neither pruned nor merged. A year has 10 million of them, and a restore opens each twice.

@@ -34,3 +34,19 @@ reported a stalled zone and no violation. A zone could do the same before, by wi
 
 Each batch that the root decides is now compared with the shard's own block. If the batch claims a height that the shard has not reached, the
 shard's mint of that seal proves it false. `finds_an_invented_batch_in_a_zone_block_that_is_withheld` fails without that.
+
+## Measurements
+
+8 cores of an AMD EPYC with IFMA, optimization level 2, and a gateway on other cores. The ledger had 8 shards and 151,741 transactions with simulated
+proofs in 5,245 blocks. The versions ran in turn.
+
+| | Transactions/s | CPU seconds |
+|---|---|---|
+| Before (5280573) | 30,700; 35,400; 28,800 | 23.6; 24.2; 23.6 |
+| With the saved state and the queues | 26,300; 29,700; 31,100 | 24.9; 24.1; 22.8 |
+
+Both exceed 20,000/s, so this change gained no speed and none was sought. The earlier figure of 5,300/s was for 2 shared cores. The audit uses only 4.5 of the 8
+cores here, because each of the 8 shards downloads, verifies and executes in turn. 64 shards at the peak have more blocks for each transaction, and were not measured.
+
+In the test of a follower, with a second source that withholds the new blocks, the violation was reported 0.6 s after a forged proof became available, 0.4 s after a
+double spend and 1.0 s after an invented batch. That is one run without a network.

@@ -17,7 +17,7 @@ use tempfile::{NamedTempFile, TempDir};
 
 use crate::BackupError;
 
-/// About 14 hours of increments share a subdirectory.
+/// About 8 hours of increments share a subdirectory.
 const INCREMENTS_PER_DIRECTORY: u64 = 10_000;
 const LOCK_FILE_NAME: &str = "backup.lock";
 

@@ -39,8 +39,9 @@ use super::{
 };
 use crate::connection::Connection;
 
-/// With an idle chain's epoch and a silent gateway's timeout, a restore then loses less than 10 s.
-const INCREMENT_INTERVAL: Duration = Duration::from_secs(5);
+/// With an idle chain's epoch and a silent gateway's timeout, a restore then loses at most 6 s, which leaves 4 s for
+/// slow downloads and writes.
+const INCREMENT_INTERVAL: Duration = Duration::from_secs(3);
 const SNAPSHOT_CHECK_INTERVAL: Duration = Duration::from_secs(60);
 /// How long a backup without `--follow` waits for its restore points to advance.
 const STALL_TIMEOUT_EPOCH_COUNT: u32 = 15;
@@ -54,7 +55,7 @@ pub struct RecordCommand {
     /// The backup's directory, which is new or holds an earlier backup of the network
     #[arg(long = "to", value_name = "DIRECTORY", required = true)]
     directory: Option<PathBuf>,
-    /// Add the new blocks every 5 s, until SIGINT or SIGTERM
+    /// Add the new blocks every 3 s, until SIGINT or SIGTERM
     #[arg(long = "follow")]
     follows: bool,
     /// Serve /metrics on this address, such as 127.0.0.1:7191
