@@ -30,6 +30,9 @@ The committees and gateways held the only copies of the ledger. An operator's er
 
 The first interval was 5 s. On a machine with a load average of 200 on 32 cores, the backup's age then reached 10.2 s. It is now 3 s.
 
+A restarted recorder first knew only the restore points. If a stalled chain's tip was later, it could never become one, and held back every chain
+that cited it. The manifest now says whether a tip has its own certificate.
+
 ## Not done
 
 Old increments are neither pruned nor merged. A year has 10 million of them, and a restore opens each twice.

@@ -40,6 +40,8 @@ pub struct Manifest {
 pub struct ChainEntry {
     /// The newest stored block.
     pub tip: Point,
+    /// Whether `tip` has a certificate of its own, so that it can become the restore point.
+    pub(crate) has_certified_tip: bool,
     /// It has a certificate of its own, and cites no block after the restore point of another chain.
     pub restore_point: Point,
     /// `None` if the increment has no block of the chain.

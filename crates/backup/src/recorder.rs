@@ -160,6 +160,9 @@ impl<'a> Recorder<'a> {
             }
             round.is_truncated |= download.is_full();
             let first_height = entry.tip.height + 1;
+            if entry.tip != download.tip {
+                entry.has_certified_tip = download.certified_points.last() == Some(&download.tip);
+            }
             entry.tip = download.tip;
             for point in download.certified_points {
                 self.cut_finder.add_point(download.chain, point);
@@ -189,6 +192,10 @@ impl<'a> Recorder<'a> {
             for (&chain, entry) in &manifest.chains {
                 self.cut_finder
                     .add_point(chain, entry.restore_point.clone());
+                // A stalled chain brings no later candidate, and would hold back the chains that cite its tip.
+                if entry.has_certified_tip {
+                    self.cut_finder.add_point(chain, entry.tip.clone());
+                }
             }
         }
         Ok(())
@@ -211,6 +218,7 @@ impl<'a> Recorder<'a> {
                 self.cut_finder.add_point(chain, point.clone());
                 ChainEntry {
                     tip: point.clone(),
+                    has_certified_tip: false,
                     restore_point: point,
                     frames: None,
                 }

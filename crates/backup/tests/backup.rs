@@ -195,6 +195,32 @@ fn restores_from_the_newest_of_two_snapshots_and_later_increments() {
     assert_eq!(test.restore_chain(SHARD).unwrap().0.start_height, 13);
 }
 
+/// A record must keep the view of each cited certificate, which can be that of a later block.
+#[test]
+fn a_restore_point_cites_no_certificate_of_a_missing_block() {
+    let mut test = TestBackup::new();
+    (0..2).for_each(|_| test.save_payment());
+    let blocks = &test.ledger.chains[&SHARD].blocks;
+    let mut report = test.ledger.create_shard_report(&blocks[2]);
+    let proof = &mut Arc::make_mut(&mut report).proof;
+    proof.descendants.push(blocks[3].header.clone());
+    proof.certificate = test.ledger.certify_block(&blocks[3]).certificate.clone();
+    let executed = test
+        .ledger
+        .build_block(ZONE, |builder| builder.add_shard_report(&report));
+    test.ledger.finalize_block(executed.unwrap());
+    for (shard_height, expected_zone_height) in [(2, 1), (3, 2)] {
+        let mut source = LedgerSource::new(&test.ledger);
+        source.tip_heights.insert(SHARD, shard_height);
+        assert_eq!(
+            test.record_from(&[&source]).chains[&ZONE]
+                .restore_point
+                .height,
+            expected_zone_height
+        );
+    }
+}
+
 #[test]
 fn restores_pruned_blocks() {
     let mut test = TestBackup::new();
