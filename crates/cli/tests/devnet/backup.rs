@@ -12,10 +12,10 @@ fn find_chain<'a>(rows: &'a Value, chain: &Value) -> &'a Value {
     rows.find(|row| row["chain"] == *chain).unwrap()
 }
 
-fn restore_wallet(test: &TestDevnet, name: &str, created: &Value) {
+fn restore_wallet(test: &TestDevnet, name: &str, options: &str, created: &Value) {
     let mnemonic_file = test.root.path().join("mnemonic");
     fs::write(&mnemonic_file, created["mnemonic"].as_str().unwrap()).unwrap();
-    let arguments = format!("wallet --dir {name} restore --network net/network.toml");
+    let arguments = format!("wallet --dir {name} restore --network net/network.toml {options}");
     let mut command = build_command(test.root.path(), &arguments);
     let output = command
         .stdin(fs::File::open(mnemonic_file).unwrap())
@@ -45,13 +45,14 @@ fn delete_disks(network_directory: &Path) {
 /// after the backup has stopped.
 #[test]
 fn a_network_that_has_lost_every_disk_continues_from_its_backup() {
-    let test = TestDevnet::start();
+    let test = TestDevnet::start_with_gateways(4);
     let (root, devnet) = (test.root.path(), test.open());
-    let [payer, payee] = [("payer", 0), ("payee", 1)].map(|(name, shard)| {
-        test.run(&format!(
-            "wallet --dir {name} create --network net/network.toml --shard {shard}"
-        ))
-    });
+    let [payer, payee] =
+        [("payer", "--shard 0"), ("payee", "--shard 1 --light")].map(|(name, options)| {
+            test.run(&format!(
+                "wallet --dir {name} create --network net/network.toml {options}"
+            ))
+        });
     let [payer_address, payee_address] =
         [&payer, &payee].map(|created| created["address"].as_str().unwrap());
     let bystander_address = test.create_wallet("bystander", 1);
@@ -152,9 +153,12 @@ fn a_network_that_has_lost_every_disk_continues_from_its_backup() {
         );
     }
 
-    for (name, created) in [("payer", &payer), ("payee", &payee)] {
+    for (name, options, created) in [
+        ("payer", "", &payer),
+        ("payee", "--shard 1 --light", &payee),
+    ] {
         assert_error(root, &format!("wallet --dir {name} balance"), "history");
-        restore_wallet(&test, &format!("new-{name}"), created);
+        restore_wallet(&test, &format!("new-{name}"), options, created);
     }
     assert_eq!(test.fetch_balance("new-payee"), "25.00");
     pay("new-payer", 25, "first");
