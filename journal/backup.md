@@ -20,7 +20,7 @@ The committees and gateways held the only copies of the ledger. An operator's er
 - **Frames, not segments.** A node's head needs the certificate of that very block. A segment has only its last one, and the ends of the segments
   of busy chains almost never form a cut: each cites a block after another's end. Frames keep every certificate.
 - **The cut is found by lowering.** All downloaded blocks are stored, and each chain steps back from its tip until it cites nothing after another's.
-  A proof cites its last descendant, because a record must keep the view of each cited certificate.
+  Views count too, because a record must keep the view of each cited certificate, which can be that of a later block.
 - **An increment names its predecessor.** After a recovery record the backup continues from an earlier increment. A new directory would
   leave the network without a backup for as long as a full download takes. The record is learned from the citing chains too, because the new
   branch can be shorter than the stored one while they already cite it.

@@ -34,12 +34,12 @@ impl CutFinder {
         let mut indexes =
             BTreeMap::from_iter((self.0.iter()).map(|(&chain, points)| (chain, points.len() - 1)));
         loop {
-            let get_height =
-                |chain| (indexes.get(chain)).map_or(0, |&index| self.0[chain][index].height);
+            let find_point = |chain| Some(&self.0.get(&chain)?[indexes[&chain]]);
             let cites_beyond_cut = |&(chain, &index): &(&ChainId, &usize)| {
-                let mut citations = self.0[chain][index].cited_heights.iter();
                 index > 0
-                    && citations.any(|(cited_chain, &height)| height > get_height(cited_chain))
+                    && self.0[chain][index]
+                        .find_missing_citation(find_point)
+                        .is_some()
             };
             let Some((&chain, &index)) = indexes.iter().find(cites_beyond_cut) else {
                 break;
@@ -55,12 +55,10 @@ impl CutFinder {
 }
 
 /// Returns heights of other chains that a recovery record must keep if it keeps `block`.
-pub(crate) fn list_cited_heights(block: &Block) -> impl Iterator<Item = (ChainId, u64)> {
+fn list_cited_heights(block: &Block) -> impl Iterator<Item = (ChainId, u64)> {
     let header = &block.header;
-    // The certificate of a proof is that of its last descendant.
     let certified = (block.body.list_cited_proofs().into_iter())
-        .map(|proof| proof.descendants.last().unwrap_or(&proof.header))
-        .map(|cited| (cited.chain, cited.height));
+        .map(|proof| (proof.header.chain, proof.header.height));
     let statuses = (header.zone_summary().map(|summary| &summary.shards[..]))
         .or(block.body.root_contents().map(|contents| contents.shards));
     let shards = (statuses.into_iter().flatten())
@@ -78,4 +76,12 @@ pub(crate) fn list_cited_heights(block: &Block) -> impl Iterator<Item = (ChainId
         _ => None,
     };
     certified.chain(shards).chain(zones).chain(seal).chain(base)
+}
+
+/// Raises `cited_heights` to those of `blocks`.
+pub(crate) fn add_cited_heights(cited_heights: &mut BTreeMap<ChainId, u64>, blocks: &[Block]) {
+    for (chain, height) in blocks.iter().flat_map(list_cited_heights) {
+        let cited_height = cited_heights.entry(chain).or_default();
+        *cited_height = height.max(*cited_height);
+    }
 }

@@ -71,6 +71,8 @@ pub struct Point {
     pub timestamp_ms: u64,
     /// The greatest cited height of each other chain.
     pub(crate) cited_heights: BTreeMap<ChainId, u64>,
+    /// The greatest view of a cited certificate of each other chain, which can be that of a later block.
+    cited_views: Vec<(ChainId, u64)>,
 }
 
 impl Point {
@@ -81,7 +83,23 @@ impl Point {
             view: header.context.view,
             timestamp_ms: header.context.timestamp_ms,
             cited_heights,
+            cited_views: (header.recovery_fields().into_iter())
+                .flat_map(|fields| &fields.cited_branches)
+                .map(|branch| (branch.chain, branch.view))
+                .collect(),
         }
+    }
+
+    /// Returns a chain of which this block cites more than `find_point` keeps.
+    pub(crate) fn find_missing_citation<'a>(
+        &self,
+        find_point: impl Fn(ChainId) -> Option<&'a Self>,
+    ) -> Option<ChainId> {
+        let by_height = (self.cited_heights.iter())
+            .find(|&(&chain, &height)| height > find_point(chain).map_or(0, |point| point.height));
+        let by_view = (self.cited_views.iter())
+            .find(|&&(chain, view)| view > find_point(chain).map_or(0, |point| point.view));
+        (by_height.map(|(&chain, _)| chain)).or(by_view.map(|&(chain, _)| chain))
     }
 }
 

@@ -11,7 +11,7 @@ use shardnote_protocol::{
 
 use crate::{
     BackupDirectory, BackupError, ChainEntry, Manifest, Point,
-    cut::{CutFinder, list_cited_heights},
+    cut::{CutFinder, add_cited_heights},
     increment::NewFrames,
 };
 
@@ -112,7 +112,11 @@ impl<'a> Recorder<'a> {
                 offers.entry(chain).or_default().push((source, height));
             }
         }
-        let mut entries = self.list_entries();
+        let mut entries = self.list_entries(|chain| {
+            offers
+                .get(&chain)
+                .is_some_and(|offers| offers.iter().any(|&(_, height)| height > 0))
+        });
         let downloads = map_concurrently(entries.iter(), |(&chain, entry)| {
             let mut download = Download::new(chain, entry.tip.clone());
             let offers = offers.get(&chain).cloned().unwrap_or_default();
@@ -206,12 +210,19 @@ impl<'a> Recorder<'a> {
         entries.any(|(&chain, entry)| self.committees.is_abandoned(chain, entry.tip.view))
     }
 
-    /// Returns the entries of the last manifest, and block 0 of each chain that it lacks.
-    fn list_entries(&mut self) -> BTreeMap<ChainId, ChainEntry> {
+    /// Returns the entries of the last manifest, and block 0 of each chain that it lacks. A chain that a
+    /// configuration has added may have no block for long, and is left out until it `is_offered`.
+    fn list_entries(
+        &mut self,
+        is_offered: impl Fn(ChainId) -> bool,
+    ) -> BTreeMap<ChainId, ChainEntry> {
         let genesis = self.committees.genesis();
         let mut entries =
             (self.manifest().map(|manifest| manifest.chains.clone())).unwrap_or_default();
-        for chain in genesis.list_chains() {
+        let has_started = |&chain: &ChainId| {
+            genesis.find_first_configuration(chain) == Some(0) || is_offered(chain)
+        };
+        for chain in genesis.list_chains().filter(has_started) {
             entries.entry(chain).or_insert_with(|| {
                 let header = create_genesis_block(genesis, chain).block.header;
                 let point = Point::new(&header, BTreeMap::new());
@@ -346,14 +357,17 @@ impl Download {
                 "the certified block at height={first_height} is on another branch than the backup"
             ));
         }
+        for block in segments.iter().flat_map(|segment| &segment.blocks) {
+            (committees
+                .genesis()
+                .adopt_recorded_configuration(&block.header))
+            .map_err(|error| error.to_string())?;
+        }
         self.frames
             .push(compress_frame(&segments).map_err(|error| error.to_string())?);
         for segment in &segments {
             let mut cited_heights = std::mem::take(&mut self.tip.cited_heights);
-            for (chain, height) in segment.blocks.iter().flat_map(list_cited_heights) {
-                let cited_height = cited_heights.entry(chain).or_default();
-                *cited_height = height.max(*cited_height);
-            }
+            add_cited_heights(&mut cited_heights, &segment.blocks);
             let last = segment
                 .blocks
                 .last()

@@ -2,7 +2,7 @@
 //!
 //! The files are not trusted. A snapshot must have the header of a certified block in the increments.
 
-use std::fs;
+use std::{collections::BTreeMap, fs};
 
 use shardnote_history::verify_segments;
 use shardnote_ledger::{
@@ -19,8 +19,8 @@ use shardnote_protocol::{
 use shardnote_store::{Durability, FjallStore, Store, StoreError, Table, WriteBatch};
 
 use crate::{
-    BackupDirectory, BackupError, Manifest,
-    cut::list_cited_heights,
+    BackupDirectory, BackupError, Manifest, Point,
+    cut::add_cited_heights,
     snapshot::{Snapshot, write_snapshot},
 };
 
@@ -308,11 +308,12 @@ impl<'a> Backup<'a> {
     ) -> Result<ChainState, BackupError> {
         let (genesis, entries) = (self.committees.genesis(), StoreEntries(store));
         let (chain, height) = (block.header.chain, block.header.height);
-        let is_after_cut = |(cited_chain, cited_height): &(ChainId, u64)| {
-            let entry = self.manifest.chains.get(cited_chain);
-            *cited_height > entry.map_or(0, |entry| entry.restore_point.height)
-        };
-        if let Some((cited_chain, _)) = list_cited_heights(block).find(is_after_cut) {
+        let mut cited_heights = BTreeMap::new();
+        add_cited_heights(&mut cited_heights, std::slice::from_ref(block));
+        let find_point = |chain| Some(&self.manifest.chains.get(&chain)?.restore_point);
+        if let Some(cited_chain) =
+            Point::new(&block.header, cited_heights).find_missing_citation(find_point)
+        {
             return Err(BackupError::InconsistentCut {
                 chain,
                 height,
@@ -326,6 +327,10 @@ impl<'a> Backup<'a> {
             }
             _ => execute_block(genesis, parent, &entries, block),
         };
+        let result = result.and_then(|executed| {
+            genesis.adopt_recorded_configuration(&block.header)?;
+            Ok(executed)
+        });
         let executed = result.map_err(|cause| match cause {
             LedgerError::Read(ReadError(detail)) => StoreError::Io { detail }.into(),
             cause => BackupError::InvalidBlock {

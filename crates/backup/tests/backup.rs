@@ -195,6 +195,32 @@ fn restores_from_the_newest_of_two_snapshots_and_later_increments() {
     assert_eq!(test.restore_chain(SHARD).unwrap().0.start_height, 13);
 }
 
+/// The recorder learns the configuration from the root's block.
+#[test]
+fn backs_up_the_chains_of_a_configuration_from_their_first_blocks() {
+    let mut test = TestBackup::new();
+    let committees = CommitteeTracker::new(TestNetwork::new(1, 2, 2).genesis, &[]);
+    let mut recorder = Recorder::open(test.get_directory(), &committees).unwrap();
+    let approved = test.ledger.network.propose_growth(&[0, 2]);
+    test.ledger.record_configuration(&approved).unwrap();
+    for expected_chain_count in [5, 8] {
+        for _ in 0..2 {
+            let source = LedgerSource::new(&test.ledger);
+            recorder
+                .record_increment(&[&source], test.ledger.now_ms)
+                .unwrap();
+        }
+        assert_eq!(
+            recorder.manifest().unwrap().chains.len(),
+            expected_chain_count
+        );
+        test.settle_payments(2);
+    }
+    drop(recorder);
+    test.record_ledger();
+    test.assert_all_restored();
+}
+
 /// A record must keep the view of each cited certificate, which can be that of a later block.
 #[test]
 fn a_restore_point_cites_no_certificate_of_a_missing_block() {

@@ -30,7 +30,7 @@ use shardnote_command::{
 };
 use shardnote_devnet::NETWORK_FILE_NAME;
 use shardnote_proof::KEY_DIRECTORY_NAME;
-use shardnote_protocol::{committee_tracker::CommitteeTracker, network::Network};
+use shardnote_protocol::{chain::ChainId, committee_tracker::CommitteeTracker, network::Network};
 use tokio::{net::TcpListener, task::spawn_blocking};
 
 use super::{
@@ -117,9 +117,19 @@ impl RecordCommand {
 
 impl BackupJob {
     fn open_recorder(&self) -> Result<Recorder<'_>> {
+        // The given network file may be older than the configurations that the backup has seen.
+        if let Ok(saved) = read_network(&self.directory.0.join(NETWORK_FILE_NAME))
+            && saved.genesis.id() == self.network.genesis.id()
+        {
+            (self.network.genesis).restore_configurations(saved.genesis.list_configurations())?;
+        }
         let recorder = Recorder::open(self.directory.clone(), &self.committees)?;
-        write_toml(&self.directory.0.join(NETWORK_FILE_NAME), &self.network)?;
+        self.save_network()?;
         Ok(recorder)
+    }
+
+    fn save_network(&self) -> Result<()> {
+        write_toml(&self.directory.0.join(NETWORK_FILE_NAME), &self.network)
     }
 
     fn record_increment(&self, recorder: &mut Recorder<'_>) -> Result<Round> {
@@ -128,7 +138,11 @@ impl BackupJob {
                 .iter()
                 .map(|gateway| gateway as &dyn FrameSource),
         );
+        let stamp = self.network.genesis.newest_stamp();
         let round = recorder.record_increment(&sources, get_unix_time_ms())?;
+        if self.network.genesis.newest_stamp() != stamp {
+            self.save_network()?;
+        }
         let restore_time_ms = recorder.manifest().map_or(0, Manifest::get_restore_time_ms);
         self.restore_time_ms
             .store(restore_time_ms, Ordering::Relaxed);
@@ -180,19 +194,19 @@ impl BackupJob {
                         .or_insert(entry.tip.height.max(1));
                 }
             }
-            let is_covered = |chain: &_| {
+            let is_covered = |chain: &ChainId| {
                 let entry = recorder
                     .manifest()
                     .and_then(|manifest| manifest.chains.get(chain));
                 (entry.zip(target_heights.get(chain)))
                     .is_some_and(|(entry, &height)| entry.restore_point.height >= height)
             };
-            let Some(chain) = self
-                .network
-                .genesis
-                .list_chains()
-                .find(|chain| !is_covered(chain))
-            else {
+            let stored_chains = recorder
+                .manifest()
+                .into_iter()
+                .flat_map(|manifest| manifest.chains.keys());
+            let mut chains = [&ChainId::Root].into_iter().chain(stored_chains);
+            let Some(chain) = chains.find(|chain| !is_covered(chain)) else {
                 self.update_snapshots()?;
                 return Ok(self.open_backup()?.manifest().clone());
             };

@@ -102,6 +102,8 @@ pub(crate) fn write_restored_head(
         encode(&(*genesis.id(), header.chain)),
     );
     batch.put(Table::Metadata, HEAD_KEY, encode(record));
+    let configurations = Vec::from_iter(genesis.list_configurations());
+    batch.put(Table::Metadata, CONFIGURATIONS_KEY, encode(&configurations));
     put_state_label(&mut batch, header);
     store.write(batch, Durability::Synced)
 }
