@@ -10,7 +10,7 @@ use crate::{
         tests::create_batch,
     },
     start_services,
-    testing::{Cluster, NodeContext, create_runner, list_peers},
+    testing::{Cluster, NodeContext, Pauses, create_runner, list_peers},
 };
 use commonware_runtime::{Clock, Runner};
 use shardnote_ledger::{create_genesis_block, testing::TestLedger};
@@ -172,6 +172,24 @@ fn the_root_decides_a_batch_without_a_zone_block_once_7_nodes_have_synced_it() {
         network.drops_proposals.store(false, Ordering::Relaxed);
         network.sleep_ms(20_000).await;
         assert_eq!(network.count_batches(), [4, 4]);
+    });
+}
+
+/// A task's wait for another thread takes 2 ms here, so the seat cannot check 133 reports a second in turn.
+#[test]
+fn a_seat_that_runs_for_30_of_every_210_ms_keeps_up_with_8_shards() {
+    run_network(8, 3..10, async |network| {
+        let pauses = Pauses {
+            pause_ms: 180,
+            period_ms: 210,
+        };
+        (network.cluster.disks[&get_zone_peer(5)].latency).set_pauses(Some(pauses));
+        for height in 1..=50 {
+            network.push_report(3..10, height, 0);
+            network.sleep_ms(60).await;
+        }
+        network.sleep_ms(1500).await;
+        assert_eq!(network.count_batches(), [400, 400]);
     });
 }
 
