@@ -10,6 +10,8 @@ conflict, so each could pay the same id. After a theft, the old wallet's ledger 
 | Not losing new words | Print them, then move; store them encrypted; require them as input | Input. A kill after printing, or a script that drops stdout, then moves nothing. The keystore is unchanged |
 | Words of a move to another shard | New ones; derived from the old keys | Derived, so the paper backup stays valid. A mnemonic holds its first day, so the move's id records that day |
 | Old ids after a restore of the new wallet | Forget them; the old seed in two memos; a Bloom filter; 8-byte digests in the new wallet's own outputs | Digests, 120 for a fee. The seed would make each host restore a chain of wallets, and a filter refuses unused ids |
+| Paid order ids, which a tester had paid twice | Digests of the stored requests' ids; digests of the order tags, with the old diversifier key | Tags. After a theft the old wallet is a restore, which has no request ids. The key lets the new viewing key derive an old light wallet's tag keys, so only a wallet with a paid order passes it on. Standing addresses get no digest, and a light invoice looks like one with probability 2^-16 |
+| Unpaid wages in a move to a new mnemonic | Refuse, as for a shard; list them | List. A refusal would leave the money to the thief for as long as a payee's shard is down |
 | Copies that have missed the move | Wait one anchor window, 120 epochs; sync once more after the last note is spent | Sync. Such a copy has only notes from before the move, and a later note comes with the block of the move |
 
 **Remaining cases.** Both need a fee that does not exist. An empty wallet cannot tell its other copies, and an empty successor cannot

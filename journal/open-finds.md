@@ -21,3 +21,7 @@ Models that tested or fixed the product found these.
 | `shardnote-bench load` exits with 0 although a member payment has failed. The failure is in `member_path.failures` | By reading |
 | At 105% of a chain's capacity, the controller's test checks the short queue from 55 s after the onset instead of 10 s, because nothing is refused before the queue reaches 2.2 s. Its predecessor held 1.4 s on a zone | In the model |
 | `…stops_pulling` expects at least 4 pulls before its batches instead of 5, because a silent provider is now also replaced without a pull. It still allows none afterwards | By its author |
+| A moved shop has no fee for `till retire`, and `move` does not list the tills in service | On real processes |
+| `confirm-payments` for a `saved` or `refunded` payment says that the wallet has no such payment | On real processes |
+| A payroll that is refused with `inherited_id` renames its valid result file to `.result.previous.csv`, like any refused run | On real processes |
+| `sweep` in a moved light wallet with two notes plans one transaction, makes none and exits with 0 | On real processes |

@@ -21,7 +21,7 @@ use shardnote_protocol::{
 use crate::{
     error::{Result, WalletError},
     fence_tracker::FenceTracker,
-    order_tag::{derive_id_diversifier, insert_terms_checksum},
+    order_tag::{OrderTag, derive_id_diversifier, get_order_tag, insert_terms_checksum},
 };
 
 /// What scanning and the store know of the wallet. It cannot spend.
@@ -108,7 +108,7 @@ impl Account {
 
     /// Rule REQ-1: returns the diversifier that every copy derives from a request's `id` alone.
     pub fn derive_request_diversifier(&self, id: &PaymentId) -> Diversifier {
-        derive_id_diversifier(&self.viewing_key, self.genesis.id(), id)
+        derive_id_diversifier(&self.viewing_key.diversifier_key, self.genesis.id(), id)
     }
 
     /// Returns a fresh address that nobody can link to the wallet's others. Its checksum tells it
@@ -125,6 +125,14 @@ impl Account {
         terms: &[u8],
     ) -> Diversifier {
         insert_terms_checksum(&self.viewing_key, self.is_light(), diversifier, terms)
+    }
+
+    /// Rule REQ-1: tells whether `address` is a default address, or has the checksum of no terms.
+    pub(crate) fn is_standing_address(&self, address: &Address) -> bool {
+        let diversifier = address.diversifier;
+        *address == self.derive_default_address()
+            || self.is_light() && get_order_tag(&diversifier) == OrderTag::default()
+            || self.insert_terms_checksum(diversifier, &[]) == diversifier
     }
 
     /// Tells whether the clear account receives the fees of the home shard.

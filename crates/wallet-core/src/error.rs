@@ -372,7 +372,7 @@ pub enum WalletError {
     )]
     WalletMoved { state: MoveState },
     #[error(
-        "an earlier wallet, which has moved to this one, has paid or cancelled this id or invoice"
+        "an earlier wallet, which has moved to this one, has paid or cancelled this id or invoice, or has received a payment for this order"
     )]
     InheritedId,
     #[error("a payroll is running in this wallet; wait for it to end")]

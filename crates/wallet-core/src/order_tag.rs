@@ -67,11 +67,11 @@ pub(crate) fn find_lock_id(id: &PaymentId) -> PaymentId {
 }
 
 pub(crate) fn derive_id_diversifier(
-    key: &ViewingKey,
+    diversifier_key: &[u8; 32],
     network_id: &NetworkId,
     id: &PaymentId,
 ) -> Diversifier {
-    let parts: [&[u8]; 3] = [&key.diversifier_key, &network_id.0, id.as_bytes()];
+    let parts: [&[u8]; 3] = [diversifier_key, &network_id.0, id.as_bytes()];
     Diversifier(*derive_secret("shardnote 2 request diversifier", &parts))
 }
 

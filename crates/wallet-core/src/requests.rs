@@ -229,6 +229,7 @@ fn write_request(
     let receipts = Receipts::read(store, &terms.id, &uri)?;
     let old_address = receipts.find_old_address(store.account, &terms.id);
     if uri.kind == RequestKind::Invoice {
+        store.check_order_not_inherited(&terms.id)?;
         let id_payments = list_id_receipts(store, &terms.id)?;
         check_recovery(&id_payments, is_recovery)?;
         if id_payments.is_empty() {
@@ -284,6 +285,7 @@ pub(crate) fn read_request(store: &Store, id: &PaymentId) -> Result<RequestEntry
     }
     Err(match list_id_receipts(store, id)?.len() {
         0 => {
+            store.check_order_not_inherited(id)?;
             store.check_current()?;
             WalletError::UnknownRequest
         }

@@ -151,7 +151,7 @@ impl SyncArguments {
             "Synced shard {} up to block {}.\n{}",
             wallet.shard(),
             sync.height,
-            describe_unpaid_wages(&sync.unpaid_wages)
+            describe_unpaid_wages(&sync.unpaid_wages, sync.has_moved)
         );
         Ok(Report::new(json!(sync), text))
     }

@@ -6,13 +6,14 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use clap::Args;
 use serde_json::json;
 use shardnote_command::{
     block_on,
     files::{read_network, write_secret},
     output::Report,
+    output_path::resolve_output_path,
 };
 use shardnote_protocol::{
     address::TextForm,
@@ -106,7 +107,13 @@ impl ConfirmArguments {
 
 impl ProveArguments {
     pub fn prove_income(self, wallet: &Wallet) -> Result<Report> {
+        let output_path = resolve_output_path(&self.output_file)?;
         let read_confirmation = |path: &PathBuf| {
+            ensure!(
+                path.canonicalize().ok().as_ref() != Some(&output_path),
+                "--output={:?} is a confirmation itself",
+                self.output_file
+            );
             PaymentConfirmation::from_text(&read_input(path)?, wallet.genesis().id())
                 .with_context(|| format!("cannot use path={path:?}"))
         };

@@ -61,7 +61,7 @@ pub(super) fn get_advice(error: &WalletError, has_allow_delay: bool) -> Option<S
         }
         PaymentCancelled => "pass a new --id to pay all the same".into(),
         WalletMoved { state } => describe_move(state),
-        InheritedId => "`payment --id` in that wallet shows its status; a new payment needs another --id or invoice".into(),
+        InheritedId => "`history` in that wallet shows what is paid. Use another --id or invoice only for a new payment or sale, or for a payroll file with only the unpaid wages".into(),
         AlreadyExists { .. } => "`sync` continues an interrupted restore".into(),
         _ => return None,
     })

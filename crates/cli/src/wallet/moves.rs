@@ -10,9 +10,14 @@ use shardnote_command::{
     wait_for_signal,
 };
 use shardnote_protocol::chain::ShardId;
-use shardnote_wallet::{ErrorKind, IncomeSource, MoveReport, PaymentOptions, Wallet, WalletError};
+use shardnote_wallet::{
+    ErrorKind, IncomeSource, MoveReport, PaymentOptions, UnpaidWage, Wallet, WalletError,
+};
 
-use super::{WalletLocation, income::format_date, progress::ProgressPrinter, secrets};
+use super::{
+    WalletLocation, income::format_date, progress::ProgressPrinter, results::describe_unpaid_wages,
+    secrets,
+};
 
 #[derive(Args)]
 #[command(group = ArgGroup::new("destination").required(true).multiple(true))]
@@ -94,7 +99,17 @@ impl MoveArguments {
             }
         }
         let sources = moves.list_income_sources().await?;
-        Ok(build_move_report(&successor, &directory, report, &sources))
+        let payroll_ids = moves.list_unfinished_payrolls().await?;
+        let payroll_ids = Vec::from_iter(payroll_ids.iter().map(ToString::to_string));
+        let unpaid_wages = wallet.list_unpaid_wages().await?;
+        Ok(build_move_report(
+            &successor,
+            &directory,
+            report,
+            &sources,
+            &payroll_ids,
+            &unpaid_wages,
+        ))
     }
 
     fn resolve_directory(&self, old_directory: &Path) -> Result<PathBuf> {
@@ -146,6 +161,8 @@ fn build_move_report(
     directory: &Path,
     report: MoveReport,
     sources: &[IncomeSource],
+    unfinished_payroll_ids: &[String],
+    unpaid_wages: &[UnpaidWage],
 ) -> Report {
     let (directory, shard) = (directory.to_string_lossy(), successor.shard());
     let mut text = format!(
@@ -153,9 +170,21 @@ fn build_move_report(
          Old addresses and tills still pay the old wallet. Repeat this command to forward that income.\n",
         report.moved
     );
+    if report.moved_elsewhere.0 > 0 {
+        text += &format!(
+            "warning: another move has paid {} to a different wallet. If you did not make it, someone else has the old mnemonic and that money.\n",
+            report.moved_elsewhere
+        );
+    }
     if report.unsaved_id_count > 0 {
         text += "Repeat it also once the new wallet has money for a fee. Until then, a restore of the new wallet does not know which ids the old one has paid.\n";
     }
+    for id in unfinished_payroll_ids {
+        text += &format!(
+            "\nPayroll \"{id}\" has unpaid wages, and neither wallet continues it. Remove from its file the wages that the old wallet's `history` shows as settled, and pay the rest once from the new wallet, under a new --id.\n"
+        );
+    }
+    text += &describe_unpaid_wages(unpaid_wages, true);
     if !sources.is_empty() {
         text += "\nThese payers need a new address or request:\n";
     }
@@ -175,8 +204,11 @@ fn build_move_report(
         "directory": directory,
         "shard": shard,
         "moved": report.moved,
+        "moved_elsewhere": report.moved_elsewhere,
         "unsaved_id_count": report.unsaved_id_count,
         "payers": sources,
+        "unfinished_payrolls": unfinished_payroll_ids,
+        "unpaid_wages": unpaid_wages,
     });
     Report::new(json, text)
 }

@@ -242,7 +242,7 @@ fn describe_plan(plan: &PayrollResult, reading: &Reading) -> String {
             "Note:    {count} wages equal those of a payroll with another id, and will be paid again\n"
         );
     }
-    text += &describe_unpaid_wages(&plan.unpaid_wages);
+    text += &describe_unpaid_wages(&plan.unpaid_wages, false);
     text + &format!(
         "To pay:  {} wages, total {}; {}\n",
         plan.due_count,

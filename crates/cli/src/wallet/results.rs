@@ -42,6 +42,8 @@ pub(super) struct SyncResult {
     /// The chains that delay payments between the wallet's shard and the others.
     pub lagging_chains: Vec<String>,
     pub unpaid_wages: Vec<UnpaidWage>,
+    #[serde(skip)]
+    pub has_moved: bool,
     #[serde(flatten)]
     pub failure: Option<Failure>,
 }
@@ -210,21 +212,25 @@ impl SyncResult {
             stale: state.is_stale,
             lagging_chains: lags.iter().map(|lag| lag.chain.to_string()).collect(),
             unpaid_wages: wallet.list_unpaid_wages().await?,
+            has_moved: wallet.moves().read_state().await?.is_some(),
             failure: None,
         })
     }
 }
 
 /// Returns whole lines, or nothing if there are no `wages`.
-pub(super) fn describe_unpaid_wages(wages: &[UnpaidWage]) -> String {
+pub(super) fn describe_unpaid_wages(wages: &[UnpaidWage], has_moved: bool) -> String {
     const MAX_LINE_COUNT: usize = 20;
     if wages.is_empty() {
         return String::new();
     }
-    let mut text = format!(
-        "Unpaid:  {} refunded wage(s); repeat or amend their payroll, or record another payment with `mark-paid`\n",
-        wages.len()
-    );
+    let advice = match has_moved {
+        true => {
+            "pay only these from the new wallet, once, under a new id; the old wallet lists them even after that"
+        }
+        false => "repeat or amend their payroll, or record another payment with `mark-paid`",
+    };
+    let mut text = format!("Unpaid:  {} refunded wage(s); {advice}\n", wages.len());
     for UnpaidWage {
         id,
         part_index,
@@ -304,7 +310,7 @@ impl BalanceResult {
             pending,
         } = self.balance;
         format!("private {private:>18}\nclear   {clear:>18}\npending {pending:>18}\n")
-            + &describe_unpaid_wages(&self.sync.unpaid_wages)
+            + &describe_unpaid_wages(&self.sync.unpaid_wages, self.sync.has_moved)
     }
 }
 

@@ -101,6 +101,11 @@ fn member_guide_works() {
         stdout.contains("\"Ana Li\"") && stdout.contains("Total: 160.00"),
         "{stdout}"
     );
+    assert_error(
+        devnet.root.path(),
+        "wallet --dir phone prove-income wages.confirmation --challenge flat --output ./wages.confirmation",
+        "is a confirmation itself",
+    );
     let stdout = run_guide(&devnet, "moving.md", &[]);
     assert!(stdout.contains("2 payment(s), last 80.00"), "{stdout}");
     // Three payments of moves and two records of ids cost a fee each.
@@ -109,4 +114,10 @@ fn member_guide_works() {
     let repetition =
         format!("wallet --dir safe-shard-0 send --to {shop} --amount 12.50 --id lunch-0412");
     assert_error(devnet.root.path(), &repetition, "an earlier wallet");
+    assert_error(devnet.root.path(), &repetition, "only the unpaid wages");
+    assert_error(
+        devnet.root.path(),
+        "wallet --dir phone move --to-shard 0",
+        "has moved",
+    );
 }

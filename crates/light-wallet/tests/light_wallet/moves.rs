@@ -9,8 +9,8 @@ use shardnote_protocol::{
     request::{PaymentUri, RequestKind},
 };
 use shardnote_wallet_core::{
-    MoveReport, Operation, PaymentOptions, PaymentRequest, PaymentStatus, Transfer, TransferAmount,
-    Wage, WaitTarget, error::Result,
+    MoveReport, Operation, PaymentOptions, PaymentRequest, PaymentStatus, RequestTerms, Transfer,
+    TransferAmount, Wage, WaitTarget, error::Result,
 };
 
 use crate::harness::*;
@@ -283,6 +283,7 @@ async fn later_income_reaches_the_owner_although_a_thief_has_moved_the_wallet() 
         );
         let report = continue_move(&old, &new).await;
         assert_eq!((report.moved.0, report.unsaved_id_count > 0), (0, true));
+        assert_eq!(report.moved_elsewhere.0, 95 - 2 * FEE);
 
         assert_eq!(
             try_payment(&employer, "wage", &wage_request).await,
@@ -329,6 +330,89 @@ async fn unpaid_wage_refuses_a_move_to_another_shard() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn move_to_a_new_mnemonic_lists_the_wages_that_its_successor_must_pay() {
+    for kind in KINDS {
+        let (world, options) = (World::start().await, build_options(WaitTarget::Settled));
+        let old = world.create_funded_wallet_of(kind, 100).await;
+        let new = world.create_wallet_of_kind(kind).await;
+        let mut wages = build_wages(&world, 2);
+        wages[0].payee = world.create_payee(HOME_SHARD);
+        world.start_refunds(REMOTE_SHARD).await;
+        let plan = old.plan_payroll(None, wages, &options).await.unwrap();
+        old.run_payroll(&plan, &options).await.unwrap();
+        start_move(&old, &new).await;
+        continue_move(&old, &new).await;
+        let ids = old.moves().list_unfinished_payrolls().await.unwrap();
+        assert_eq!(Vec::from_iter(ids), [plan.id]);
+        let wages = old.list_unpaid_wages().await.unwrap();
+        assert_eq!(Vec::from_iter(wages.iter().map(|wage| wage.amount.0)), [2]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_successor_issues_an_order_that_was_paid_before_the_move() {
+    let build_terms = |id: &str| RequestTerms {
+        id: id.parse().unwrap(),
+        kind: RequestKind::Invoice,
+        amount: None,
+        memo: None,
+        lifetime: None,
+    };
+    for (kind, new_kind) in KINDS.into_iter().zip(KINDS.into_iter().rev()) {
+        let world = World::start().await;
+        let shop = world.create_funded_wallet_of(kind, 100).await;
+        let customer = world.create_funded_wallet_of(kind, 100).await;
+        let entry = shop.create_request(build_terms("order-1")).await.unwrap();
+        let invoice = PaymentUri::parse_payee(&entry.uri, shop.genesis().id()).unwrap();
+        assert_eq!(try_payment(&customer, "sale", &invoice).await, "settled");
+
+        // A restore lacks the ids of the requests.
+        let old = restore_device(&shop).await;
+        let new = world.create_wallet_of_kind(new_kind).await;
+        start_move(&old, &new).await;
+        assert_eq!(continue_move(&old, &new).await.unsaved_id_count, 0);
+        let restored = restore_device(&new).await;
+        let third = derive_successor(&restored, REMOTE_SHARD).await.unwrap();
+        start_move(&restored, &third).await;
+        continue_move(&restored, &third).await;
+        for copy in [&third, &restore_device(&third).await] {
+            for result in [
+                copy.create_request(build_terms("order-1")).await,
+                copy.recover_request(build_terms("order-1")).await,
+                copy.get_request("order-1".parse().unwrap()).await,
+            ] {
+                assert_eq!(result.unwrap_err().code(), "inherited_id");
+            }
+            copy.create_request(build_terms("order-2")).await.unwrap();
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_copy_forwards_to_derived_keys_after_a_move_to_a_new_mnemonic() {
+    for kind in KINDS {
+        let (world, options) = (World::start().await, PaymentOptions::default());
+        let old = world.create_funded_wallet_of(kind, 100).await;
+        let (stale_copy, moving_copy) = (old.copy_database(), old.copy_database());
+        let derived = derive_successor(&moving_copy, REMOTE_SHARD).await.unwrap();
+        start_move(&moving_copy, &derived).await;
+        let new = world.create_wallet_of_kind(kind).await;
+        start_move(&old, &new).await;
+        continue_move(&old, &new).await;
+
+        for copy in [&old, &stale_copy] {
+            let refusal = derive_successor(copy, REMOTE_SHARD).await;
+            assert_eq!(refusal.err().unwrap().code(), "wallet_moved");
+            let refusal = copy.moves().start_move(&derived, &derived.mnemonic).await;
+            assert_eq!(refusal.unwrap_err().code(), "wallet_moved");
+        }
+        let refusal = moving_copy.moves().continue_move(&derived, &options).await;
+        assert_eq!(refusal.unwrap_err().code(), "wallet_moved");
+        assert!(old.moves().is_successor(&new).await.unwrap());
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn move_takes_the_clear_balance_and_many_small_notes() {
     let world = World::start().await;
     let old = world.create_funded_wallet_of(WalletKind::Scan, 100).await;
@@ -341,6 +425,10 @@ async fn move_takes_the_clear_balance_and_many_small_notes() {
     let new = world.create_wallet().await;
     start_move(&old, &new).await;
     // The unshield, the shield, one sweep and the payment cost a fee each.
-    assert_eq!(continue_move(&old, &new).await.moved.0, 190 - 4 * FEE);
+    let report = continue_move(&old, &new).await;
+    assert_eq!(
+        (report.moved.0, report.moved_elsewhere.0),
+        (190 - 4 * FEE, 0)
+    );
     assert_eq!(old.get_balance().await.unwrap(), Default::default());
 }

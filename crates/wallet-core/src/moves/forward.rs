@@ -23,10 +23,10 @@ const FORWARDING_MEMO: &str = "From your old wallet";
 
 /// Rule MOVE-4: makes `successor` refuse what `payer` has paid as of its last sync.
 pub(super) async fn hand_over_ids(payer: &Payer, successor: &Payer) -> Result<()> {
-    let digests = (payer.context.read_store(|store| store.list_used_digests())).await?;
+    let inheritance = (payer.context.read_store(|store| store.read_inheritance())).await?;
     (successor
         .context
-        .write_store(move |store| store.insert_inherited_digests(&digests)))
+        .write_store(move |store| store.insert_inheritance(&inheritance)))
     .await
 }
 
@@ -48,11 +48,15 @@ pub(super) async fn forward_money(
         if finish_pending_transactions(payer, options).await?.is_stale && !options.allow_delay {
             return Err(payer.context.account.build_stale_error());
         }
+        let state = target.state;
+        (payer
+            .context
+            .read_store(move |store| store.check_move_allowed(state)))
+        .await?;
         hand_over_ids(payer, successor).await?;
         if round_index == MAX_ROUND_COUNT {
             break;
         }
-        let state = target.state;
         let day = payer
             .context
             .read_store(move |store| store.read_successor_day(state.shard));

@@ -6,12 +6,15 @@
 mod forward;
 mod sources;
 
+use std::collections::BTreeSet;
+
 use shardnote_protocol::{
     amount::Amount,
     chain::ShardId,
     digest::derive_secret,
     keys::{Mnemonic, WalletKind, WalletProfile},
     request::{PaymentUri, get_tag_period},
+    text::PaymentId,
 };
 
 pub use self::sources::IncomeSource;
@@ -30,6 +33,8 @@ use crate::{
 pub struct MoveReport {
     /// What all calls together have paid to the successor.
     pub moved: Amount,
+    /// What the moves of any copy, a thief's included, have paid to other wallets.
+    pub moved_elsewhere: Amount,
     /// The inherited ids and invoices that a restore of the successor would not refuse, because the
     /// successor has lacked the fee for saving them. The next call tries again.
     pub unsaved_id_count: u64,
@@ -81,14 +86,23 @@ impl Moves<'_> {
         // The sync has shown any configuration that adds the shard.
         check_shard(self.0.genesis(), shard)?;
         let first_day = payer.context.write_store(move |store| {
-            if store.read_move_state()?.is_none() {
-                check_payrolls_finished(store)?;
+            if store.read_move_state()?.is_none()
+                && let Some(id) = list_unfinished_payrolls(store)?.first()
+            {
+                return Err(WalletError::from_invalid_argument(format!(
+                    "payroll \"{id}\" has unpaid wages; finish or cancel it before the move"
+                )));
             }
+            // An earlier successor may hold money, so its mnemonic stays available after any later move.
             if let Some(first_day) = store.read_successor_day(shard)? {
                 return Ok(first_day);
             }
             let day = get_tag_period(store.read_cursor()?.ledger_time_ms());
             let first_day = u16::try_from(day.saturating_sub(1)).unwrap_or(u16::MAX);
+            store.check_move_allowed(MoveState {
+                shard,
+                derived_first_day: Some(first_day),
+            })?;
             store
                 .write_successor_day(shard, first_day)
                 .map(|()| first_day)
@@ -133,16 +147,25 @@ impl Moves<'_> {
         // Two wallets that forward to each other would spend all their money on fees.
         if derived_first_day.is_none()
             && successor.moves().read_state().await?.is_some()
-            && self.sum_moved_amounts(successor).await?.0 == 0
+            && self
+                .sum_moved_amounts(|payment| is_paid_to(payment, successor))
+                .await?
+                .0
+                == 0
         {
             return Err(build_moved_successor_error());
         }
+        let state = MoveState {
+            shard,
+            derived_first_day,
+        };
+        (payer
+            .context
+            .read_store(move |store| store.check_move_allowed(state)))
+        .await?;
         forward::hand_over_ids(payer, successor.payer()).await?;
         let successor = Successor {
-            state: MoveState {
-                shard,
-                derived_first_day,
-            },
+            state,
             request: successor.issue_standing_request().await?.0,
         };
         (payer
@@ -171,8 +194,16 @@ impl Moves<'_> {
         let successor_payer = successor.payer();
         forward::forward_money(self.0, successor_payer, &target, options).await?;
         let unsaved_id_count = forward::save_inherited_ids(successor_payer, options).await?;
+        let is_paid_elsewhere = |payment: &Payment| {
+            payment.address().is_some()
+                && !is_paid_to(payment, successor)
+                && !is_paid_to(payment, self.0)
+        };
         Ok(MoveReport {
-            moved: self.sum_moved_amounts(successor).await?,
+            moved: self
+                .sum_moved_amounts(|payment| is_paid_to(payment, successor))
+                .await?,
+            moved_elsewhere: self.sum_moved_amounts(is_paid_elsewhere).await?,
             unsaved_id_count,
         })
     }
@@ -187,7 +218,13 @@ impl Moves<'_> {
         .await
     }
 
-    async fn sum_moved_amounts(&self, successor: &Wallet) -> Result<Amount> {
+    /// Returns the payrolls with a refunded or unsent wage, as of the last sync. Neither wallet continues
+    /// them after a move, so the successor must pay those wages, and no others, under a new id.
+    pub async fn list_unfinished_payrolls(&self) -> Result<BTreeSet<PaymentId>> {
+        (self.0.payer().context.read_store(list_unfinished_payrolls)).await
+    }
+
+    async fn sum_moved_amounts(&self, is_counted: impl Fn(&Payment) -> bool) -> Result<Amount> {
         let payments = self
             .0
             .payer()
@@ -195,9 +232,7 @@ impl Moves<'_> {
             .read_store(|store| store.list_move_payments());
         let amounts = (payments.await?.into_iter())
             .map(|(_, payment)| payment)
-            .filter(|payment| {
-                payment.status == PaymentStatus::Settled && is_paid_to(payment, successor)
-            })
+            .filter(|payment| payment.status == PaymentStatus::Settled && is_counted(payment))
             .map(|payment| payment.amount);
         Ok(Amount(amounts.sum()))
     }
@@ -223,30 +258,25 @@ fn build_moved_successor_error() -> WalletError {
     )
 }
 
-/// The successor refuses the id of a payroll, so it could not pay the rest of an unfinished one.
-fn check_payrolls_finished(store: &Store) -> Result<()> {
+fn list_unfinished_payrolls(store: &Store) -> Result<BTreeSet<PaymentId>> {
     let mut wages = store.list_payments()?;
     wages.retain(Payment::is_wage);
-    let mut unfinished_ids = Vec::from_iter(
+    let mut unfinished_ids = BTreeSet::from_iter(
         store
             .list_unpaid_wages()?
             .into_iter()
             .map(|(wage, _)| wage.id),
     );
-    for id in std::collections::BTreeSet::from_iter(wages.into_iter().map(|wage| wage.id)) {
+    for id in BTreeSet::from_iter(wages.into_iter().map(|wage| wage.id)) {
         let state = store.read_payroll_state(&id, false)?;
         if matches!(
             state,
             Some(PaymentState::Incomplete | PaymentState::Conflict)
         ) {
-            unfinished_ids.push(id);
+            unfinished_ids.insert(id);
         }
     }
-    unfinished_ids.first().map_or(Ok(()), |id| {
-        Err(WalletError::from_invalid_argument(format!(
-            "payroll \"{id}\" has unpaid wages; finish or cancel it before the move"
-        )))
-    })
+    Ok(unfinished_ids)
 }
 
 fn derive_mnemonic(payer: &Payer, shard: ShardId, first_day: u16) -> Result<Mnemonic> {

@@ -6,9 +6,7 @@ use serde::Serialize;
 use shardnote_protocol::{address::Address, amount::Amount, request::RequestKind};
 
 use crate::{
-    account::Account,
     error::Result,
-    order_tag::{OrderTag, get_order_tag},
     payment::{Payee, Payment},
     status::Direction,
     store::Store,
@@ -29,14 +27,6 @@ pub struct IncomeSource {
 
 shardnote_protocol::impl_redacted_debug!(IncomeSource);
 
-/// Rule REQ-1: tells whether `address` is a default address, or has the checksum of no terms.
-fn is_standing_address(account: &Account, address: &Address) -> bool {
-    let diversifier = address.diversifier;
-    *address == account.derive_default_address()
-        || account.is_light() && get_order_tag(&diversifier) == OrderTag::default()
-        || account.insert_terms_checksum(diversifier, &[]) == diversifier
-}
-
 /// Returns the sources with the newest payment first, and the unpaid standing requests last.
 pub(super) fn list_income_sources(store: &Store) -> Result<Vec<IncomeSource>> {
     let mut payments = HashMap::<Address, Vec<Payment>>::new();
@@ -56,7 +46,7 @@ pub(super) fn list_income_sources(store: &Store) -> Result<Vec<IncomeSource>> {
     for (address, payments) in payments {
         let (name, last_payment) = (names.remove(&address), payments.last());
         // An address of an earlier release has no checksum.
-        if name.is_some() || payments.len() > 1 || is_standing_address(store.account, &address) {
+        if name.is_some() || payments.len() > 1 || store.account.is_standing_address(&address) {
             sources.push(IncomeSource {
                 name,
                 address: Payee::Private(address).to_text(store.account.genesis.id(), true),

@@ -1,4 +1,4 @@
-//! Rule MOVE-4: the ids and invoices that the predecessors of a wallet have paid.
+//! Rule MOVE-4: the ids and invoices that the predecessors of a wallet have paid, and their paid orders.
 //!
 //! Locks of two wallets never conflict, so the successor refuses these itself. It saves their digests in
 //! the memos of its own transactions, from which a restore reads them.
@@ -10,24 +10,40 @@ use shardnote_protocol::{
     builder::PlannedOutput,
     digest::Digest,
     encryption::{OutputRole, SentNote},
+    keys::Diversifier,
     text::{Memo, PaymentId},
 };
 
 use super::{MoveState, Store, sql::Blob};
 use crate::{
     error::{Result, WalletError},
-    order_tag::{derive_invoice_payment_id, derive_order_id, has_terms_marker},
+    order_tag::{
+        derive_id_diversifier, derive_invoice_payment_id, derive_order_id, get_order_tag,
+        has_terms_marker,
+    },
     plan::Operation,
     status::{Direction, PaymentKind},
 };
 
 /// The part index in the payer record of an output whose memo lists digests.
 const INHERITANCE_PART_INDEX: u32 = u32::MAX - 3;
+/// The part index in the payer record of an output whose memo starts with an [`OrderKey`].
+const ORDER_KEY_PART_INDEX: u32 = u32::MAX - 4;
 const DIGEST_LENGTH: usize = 8;
 const DIGESTS_PER_MEMO: usize = size_of::<Memo>() / DIGEST_LENGTH;
 
 /// It has no key, so that a successor can pass it on to its own.
-pub(crate) type IdDigest = [u8; DIGEST_LENGTH];
+type IdDigest = [u8; DIGEST_LENGTH];
+
+/// The diversifier key of a predecessor. The ledger shows only the tag of a paid order, which derives
+/// from this key and the order's id.
+type OrderKey = [u8; 32];
+
+/// What a wallet passes on to its successor.
+pub(crate) struct Inheritance {
+    digests: BTreeSet<IdDigest>,
+    order_keys: BTreeSet<OrderKey>,
+}
 
 fn compute_id_digest(id: &PaymentId) -> IdDigest {
     let digest = Digest::from_value("shardnote 4 inherited id", id);
@@ -42,16 +58,44 @@ fn compute_invoice_digest(address: &Address) -> IdDigest {
     })
 }
 
+/// Rule REQ-1: 4 bytes of a light wallet's order tag derive from the id, and all of a scan wallet's.
+fn compute_paid_order_digest(
+    key: &OrderKey,
+    diversifier: &Diversifier,
+    is_light: bool,
+) -> IdDigest {
+    let tag = get_order_tag(diversifier);
+    let id_bytes = if is_light { &tag[..4] } else { &tag[..] };
+    let digest = Digest::from_value("shardnote 4 inherited order", &(key, id_bytes));
+    *digest.0.first_chunk().expect("a digest has 32 bytes")
+}
+
 impl Store<'_> {
     /// Returns what a successor must refuse. The history does not show which payees were invoices, so
     /// it lists all.
-    pub(crate) fn list_used_digests(&self) -> Result<BTreeSet<IdDigest>> {
+    pub(crate) fn read_inheritance(&self) -> Result<Inheritance> {
+        let (account, own_key) = (self.account, self.account.viewing_key.diversifier_key);
+        let mut order_keys = BTreeSet::from_iter(self.list_order_keys()?);
         let sql = "SELECT digest FROM inherited_ids";
         let mut digests =
             BTreeSet::from_iter(self.sql.query_rows(sql, &[], |row| row.get_blob(0))?);
         for payment in self.list_payments()? {
-            if payment.direction == Direction::Incoming
-                || payment.kind == PaymentKind::Sweep
+            if payment.direction == Direction::Incoming {
+                // The orders of a till have other keys.
+                if let Some(address) = payment.address()
+                    && !account.is_standing_address(address)
+                    && account.owns_address(address)
+                {
+                    order_keys.insert(own_key);
+                    digests.insert(compute_paid_order_digest(
+                        &own_key,
+                        &address.diversifier,
+                        account.is_light(),
+                    ));
+                }
+                continue;
+            }
+            if payment.kind == PaymentKind::Sweep
                 || !payment.status.is_live()
                 || MoveState::from_payment_id(self.account, &payment.id).is_some()
             {
@@ -62,49 +106,80 @@ impl Store<'_> {
                 &payment.cancelled_id().unwrap_or(payment.id),
             ));
         }
-        Ok(digests)
+        Ok(Inheritance {
+            digests,
+            order_keys,
+        })
     }
 
-    pub(crate) fn insert_inherited_digests(&self, digests: &BTreeSet<IdDigest>) -> Result<()> {
+    fn list_order_keys(&self) -> Result<Vec<OrderKey>> {
+        let sql = "SELECT order_key FROM inherited_order_keys";
+        self.sql.query_rows(sql, &[], |row| row.get_blob(0))
+    }
+
+    pub(crate) fn insert_inheritance(&self, inheritance: &Inheritance) -> Result<()> {
+        for key in &inheritance.order_keys {
+            let sql = "INSERT OR IGNORE INTO inherited_order_keys VALUES (?1, 0)";
+            self.sql.execute_statement(sql, &[&Blob(key)])?;
+        }
         let sql = "INSERT OR IGNORE INTO inherited_ids VALUES (?1, 0)";
-        (digests.iter()).try_for_each(|digest| self.sql.execute_statement(sql, &[&Blob(digest)]))
+        (inheritance.digests.iter())
+            .try_for_each(|digest| self.sql.execute_statement(sql, &[&Blob(digest)]))
     }
 
+    /// An order key counts as one digest.
     pub(crate) fn count_unsaved_digests(&self) -> Result<u64> {
-        (self.sql).query_total("SELECT COUNT(*) FROM inherited_ids WHERE NOT is_saved")
+        self.sql.query_total(
+            "SELECT (SELECT COUNT(*) FROM inherited_ids WHERE NOT is_saved)
+                  + (SELECT COUNT(*) FROM inherited_order_keys WHERE NOT is_saved)",
+        )
     }
 
-    /// Returns the outputs of the next transaction that saves digests.
+    /// Returns the outputs of the next transaction that saves order keys and digests.
     pub(crate) fn plan_digest_outputs(&self) -> Result<Vec<PlannedOutput>> {
-        let digests: Vec<IdDigest> = self.sql.query_rows(
-            "SELECT digest FROM inherited_ids WHERE NOT is_saved LIMIT ?1",
-            &[&(Operation::MAX_OUTPUT_COUNT * DIGESTS_PER_MEMO)],
+        let keys: Vec<OrderKey> = self.sql.query_rows(
+            "SELECT order_key FROM inherited_order_keys WHERE NOT is_saved LIMIT ?1",
+            &[&Operation::MAX_OUTPUT_COUNT],
             |row| row.get_blob(0),
         )?;
-        let outputs = digests.chunks(DIGESTS_PER_MEMO).map(|digests| {
-            let get_byte = |index| digests.as_flattened().get(index).copied().unwrap_or(0);
-            PlannedOutput {
-                part_index: INHERITANCE_PART_INDEX,
-                memo: Memo::from_bytes(std::array::from_fn(get_byte)),
-                ..PlannedOutput::new(self.account.generate_address(), 0, OutputRole::Padding)
-            }
-        });
-        Ok(outputs.collect())
+        let digests: Vec<IdDigest> = self.sql.query_rows(
+            "SELECT digest FROM inherited_ids WHERE NOT is_saved LIMIT ?1",
+            &[&((Operation::MAX_OUTPUT_COUNT - keys.len()) * DIGESTS_PER_MEMO)],
+            |row| row.get_blob(0),
+        )?;
+        let plan_output = |part_index, bytes: &[u8]| PlannedOutput {
+            part_index,
+            memo: Memo::from_bytes(std::array::from_fn(|index| {
+                bytes.get(index).copied().unwrap_or(0)
+            })),
+            ..PlannedOutput::new(self.account.generate_address(), 0, OutputRole::Padding)
+        };
+        let key_outputs = (keys.iter()).map(|key| plan_output(ORDER_KEY_PART_INDEX, key));
+        let digest_outputs = (digests.chunks(DIGESTS_PER_MEMO))
+            .map(|digests| plan_output(INHERITANCE_PART_INDEX, digests.as_flattened()));
+        Ok(key_outputs.chain(digest_outputs).collect())
     }
 
-    /// Records the digests that `sent`, an output of the wallet's own saved transaction, may hold.
+    /// Records the order key or the digests that `sent`, an output of the wallet's own saved transaction,
+    /// may hold.
     pub(super) fn record_saved_digests(&self, sent: &SentNote) -> Result<()> {
-        if (sent.record.role, sent.record.part_index)
-            != (OutputRole::Padding, INHERITANCE_PART_INDEX)
-        {
-            return Ok(());
+        let memo = sent.opened.memo.as_bytes();
+        match (sent.record.role, sent.record.part_index) {
+            (OutputRole::Padding, ORDER_KEY_PART_INDEX) => {
+                let key: &OrderKey = memo.first_chunk().expect("a memo is longer than a key");
+                let sql = "REPLACE INTO inherited_order_keys VALUES (?1, 1)";
+                self.sql.execute_statement(sql, &[&Blob(key)])
+            }
+            (OutputRole::Padding, INHERITANCE_PART_INDEX) => {
+                let (digests, _) = memo.as_chunks::<DIGEST_LENGTH>();
+                let sql = "REPLACE INTO inherited_ids VALUES (?1, 1)";
+                (digests
+                    .iter()
+                    .filter(|&digest| *digest != IdDigest::default()))
+                .try_for_each(|digest| self.sql.execute_statement(sql, &[&Blob(digest)]))
+            }
+            _ => Ok(()),
         }
-        let (digests, _) = sent.opened.memo.as_bytes().as_chunks::<DIGEST_LENGTH>();
-        let sql = "REPLACE INTO inherited_ids VALUES (?1, 1)";
-        (digests
-            .iter()
-            .filter(|&digest| *digest != IdDigest::default()))
-        .try_for_each(|digest| self.sql.execute_statement(sql, &[&Blob(digest)]))
     }
 
     /// Rules MOVE-3 and MOVE-4: fails if a successor may pay `id`, or a predecessor has used it.
@@ -121,6 +196,17 @@ impl Store<'_> {
     /// Fails if a predecessor has paid the invoice with `address`.
     pub(crate) fn check_invoice_not_inherited(&self, address: &Address) -> Result<()> {
         self.check_not_inherited(compute_invoice_digest(address))
+    }
+
+    /// Fails if a predecessor of either kind has received a payment for its order `id`.
+    pub(crate) fn check_order_not_inherited(&self, id: &PaymentId) -> Result<()> {
+        for key in self.list_order_keys()? {
+            let diversifier = derive_id_diversifier(&key, self.account.genesis.id(), id);
+            for is_light in [false, true] {
+                self.check_not_inherited(compute_paid_order_digest(&key, &diversifier, is_light))?;
+            }
+        }
+        Ok(())
     }
 
     fn check_not_inherited(&self, digest: IdDigest) -> Result<()> {

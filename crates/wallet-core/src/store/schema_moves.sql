@@ -10,3 +10,6 @@ CREATE TABLE successor_days (shard INTEGER PRIMARY KEY, first_day INTEGER NOT NU
 -- The digests of the ids and payees of earlier wallets (rule MOVE-4). `is_saved` is 1 once a
 -- transaction of this wallet holds the digest.
 CREATE TABLE inherited_ids (digest BLOB PRIMARY KEY, is_saved INTEGER NOT NULL) STRICT, WITHOUT ROWID;
+
+-- The keys with which earlier wallets derived the tags of their paid orders (rule MOVE-4).
+CREATE TABLE inherited_order_keys (order_key BLOB PRIMARY KEY, is_saved INTEGER NOT NULL) STRICT, WITHOUT ROWID;

@@ -95,6 +95,25 @@ impl Store<'_> {
         (self.read_move_state()?).map_or(Ok(()), |state| Err(WalletError::WalletMoved { state }))
     }
 
+    /// Rule MOVE-2: refuses a derived `target` after a move to another mnemonic, because a thief may
+    /// derive it too, and after a move to another shard, because both successors could pay one id.
+    pub(crate) fn check_move_allowed(&self, target: MoveState) -> Result<()> {
+        if target.derived_first_day.is_none() {
+            return Ok(());
+        }
+        let mut states = Vec::from_iter(
+            self.list_move_payments()?
+                .into_iter()
+                .map(|(state, _)| state),
+        );
+        states.extend(self.read_successor()?.map(|successor| successor.state));
+        (states
+            .iter()
+            .find(|state| state.derived_first_day.is_none()))
+        .or(states.first().filter(|state| state.shard != target.shard))
+        .map_or(Ok(()), |&state| Err(WalletError::WalletMoved { state }))
+    }
+
     /// Rule MOVE-2: returns the first day of the derived successor on `shard`. That is the day of the
     /// first saved move there, or else the one that this directory has chosen.
     pub(crate) fn read_successor_day(&self, shard: ShardId) -> Result<Option<u16>> {
