@@ -77,3 +77,37 @@ named a zone, and none the root. The run says nothing about larger hosts.
 2. Do real wallets see `paid` at 64 shards, also while an operator is cut off? The gateway fixes have run only against mock shards.
 
 It has the same node hosts and generators. Each operator gets one ingest partition with two copies, and two serving machines.
+
+## The second run: the zones hold, and the root is now the limit
+
+The build was 65c336b at optimization level 2 without LTO, on other hosts of the same kind. It is therefore no fair comparison with the first run. One run of
+165 s offered 20,000/s, of which 600/s were member payments, beside 32 pairs of wallet processes with real proofs. The slow hosts began at second 30. The
+first site was cut off from 44 to 104, lost power at 129, and restarted at 141. The cluster ran for 10 minutes and cost 138 core-hours.
+
+| | Result |
+|---|---|
+| Of 3.3 million transfers | 16,502 refused, 54,074 never sent, 53 expired or pending, none refunded |
+| Cross-shard p50 | 950 ms; 648 ms in the first run |
+| Refusals that named a zone; the root | 3,721; 42,888, of which some came before any fault |
+| Cores of a shard node; of a zone node; of a root node, before any fault | 0.26; 0.39; 0.64 |
+| Mean age of a seal when a root node has stored it | 192 ms; 79 ms in the first run |
+| Member payments that failed; waits without `paid` | 142 and 6,499 of 98,995 |
+| Pay to `paid` | p50 4,330 ms. The first three windows had a p99 of 4,220, 2,220 and 7,320 ms |
+| Gateway core-ms and bytes of a payment | 51 and 317 KB; the payer's median was 23.6 KB |
+| Daily syncs that failed | 792 of 2,291 |
+| Wrong views or balances | None of 92,496 payee views and 64 balances |
+
+1. **No zone collapsed.** Nothing was refunded, although slow hosts again lost time to steal. That supports the task for each shard, in one run.
+2. **Zone signatures made the root the limit.** Its one worker thread verifies every vote as it arrives, and needed 0.6 to 0.8 cores with ten seats, and 0.4
+   to 0.5 with seven. So shards that had no other trouble were fastest during the outage, at a p99 of 0.9 to 1.6 s. As built, the statements are a
+   regression at 64 shards. Untried remedies: one signature for all statements of a message, no verification of votes after the seventh, verification on
+   other threads, or no statements at all. The next run must compare them with zone blocks alone, on the same hosts.
+3. **Three generators collapsed,** on hosts that lost 1 to 2.5 of 6 cores. Submissions to their local gateways timed out 980,000 times, they resubmitted 1.3 million
+   times, and their shards never recovered. Those gateways used under 0.7 cores. The cause is unknown; if it is in the gateway's forwarder, it is a product fault.
+   The first run had 860 such timeouts. Most unsent transfers and the slowest ones, up to 151 s, are probably theirs.
+4. **The member path works at 64 shards, and is far too slow.** 404,000 of 548,000 record streams ended because a peer operator failed, and a peer's answer
+   came at a mean seal age of 4.0 s, although the table was built at 0.7 s. No serving process used more than 2.4 of 6 cores in the first 30 s. A wait needs
+   4 of 5 operators, so during the outage every slow serving machine delays every wait. Record passes took 2,180 of the serving tier's 3,686 core-seconds,
+   at 28 µs for a query.
+
+Two commits are kept without their changes: 1f7d326 measures waits beside a saturated sync process, and 67c4352 pays an added shard from the web wallet. Neither has run.
