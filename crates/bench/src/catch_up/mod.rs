@@ -117,6 +117,8 @@ impl CatchUpCommand {
         }
         run.wait_for_gateways()?;
         damage_table_files(run.directory)?;
+        run.operators.restart_gateways(run.directory)?;
+        run.wait_for_gateways()?;
         run.check_balance("offline")?;
         run.report.damaged_table_file_count = run.operators.count_damaged_files();
         run.restore("restore", &mnemonic)?;

@@ -41,7 +41,7 @@ struct GatewayProcess {
     address: SocketAddr,
     client: GatewayClient,
     fault: watch::Sender<Option<Fault>>,
-    _child: Child,
+    child: Child,
     _port: PortReservation,
 }
 
@@ -127,11 +127,20 @@ impl Operators {
                     &ClientOptions::default(),
                 )?,
                 fault,
-                _child: spawn_gateway(directory, index, address)?,
+                child: spawn_gateway(directory, index, address)?,
                 _port: port,
             });
         }
         Ok(operators)
+    }
+
+    /// Kills and starts each gateway, so that its cache hides no damage of a file.
+    pub fn restart_gateways(&mut self, directory: &Path) -> Result<()> {
+        for (index, gateway) in self.gateways.iter_mut().enumerate() {
+            Handle::current().block_on(gateway.child.kill())?;
+            gateway.child = spawn_gateway(directory, index, gateway.address)?;
+        }
+        Ok(())
     }
 
     pub fn set_fault(&self, operator_index: usize, fault: Option<Fault>) {

@@ -143,7 +143,9 @@ fn evicts_conflicts_overdrafts_and_expired_transactions() {
         let anchor = network.anchor();
         let build =
             |nonce, amount: u64| network.build_transfer(&anchor, nonce, 600_000_000_000 + amount);
-        let first_batch = [build(0, 1), build(1, 0), build(7, 0)];
+        // A node may verify gossip only after the first debit is final, so this one fits either balance.
+        let after_gap = network.build_transfer(&anchor, 7, 5);
+        let first_batch = [build(0, 1), build(1, 0), after_gap];
         let second_batch = [build(0, 2)];
         let results = join(
             network.submit_transactions(0, PRIMARY, &first_batch),
