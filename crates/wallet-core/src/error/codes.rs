@@ -90,7 +90,7 @@ define_error_codes! {
     Self::IncomingId { .. } => InvalidInput "incoming_id"
         "The id is that of a request or an incoming payment, and only an outgoing payment can be cancelled.",
     Self::InheritedId => Conflict "inherited_id"
-        "A wallet that has moved to this one has paid or cancelled the id or the invoice. That wallet shows its status.",
+        "A wallet that has moved to this one has paid or cancelled the id or the invoice, or was paid for the order. That wallet shows its status.",
     Self::InsufficientClearFunds { .. } => InsufficientFunds "insufficient_clear_funds"
         "The clear balance does not cover the amount and the fee.",
     Self::InsufficientPrivateFunds { .. } => InsufficientFunds "insufficient_private_funds"
