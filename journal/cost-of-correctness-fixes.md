@@ -42,4 +42,4 @@ The machine was busy during all of them.
 | The 5 planted bugs | 6a0ac2b | All caught |
 | `check-promises --epoch-ms 1500 --load-rate 20 --upgrade-from` 0.2.0 | 8aedb6b | Failed. At a load average of up to 310, 2 of 36 payments took 3.02 and 3.28 epochs. The check also expected the error format of 0.1.0, which is corrected. Nothing else was violated |
 | `cargo deny check licenses bans sources` | 6a0ac2b | Passed. The advisory database was not reachable |
-| The record of a model that tested the core | 8aedb6b | Of 223 promises, 128 held, 2 were broken by [opposite clock errors](opposite-clock-errors.md), and 93 were not covered |
+| The record of a model that tested the core | 8aedb6b | Of 223 promises, 128 held, 2 were broken by [opposite clock errors](bugs/consensus.md#tolerated-clock-errors-made-settlement-late), and 93 were not covered |

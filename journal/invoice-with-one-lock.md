@@ -1,7 +1,7 @@
 # An invoice is paid with one lock
 
-It supersedes [invoice-paid-by-two-releases.md](invoice-paid-by-two-releases.md), [order-of-previous-build.md](order-of-previous-build.md) and
-[payer-memo-and-light-orders.md](payer-memo-and-light-orders.md).
+It supersedes [invoice-paid-by-two-releases](bugs/invoices.md#a-copy-on-020-and-an-upgraded-copy-both-paid-one-invoice), [order-of-previous-build](bugs/invoices.md#an-order-that-commit-95183a9-issued-was-unpaid-or-paid-twice) and
+[payer-memo-and-light-orders](bugs/light-wallets.md#a-payers-memo-made-another-sale-already-paid).
 
 ## Problem
 

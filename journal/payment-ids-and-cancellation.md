@@ -1,7 +1,7 @@
 # Only an id identifies a payment, and a cancellation makes `unpaid` final
 
-It supersedes [id-of-failed-payment.md](id-of-failed-payment.md), [pending-payment-other-copy.md](pending-payment-other-copy.md),
-[pending-payment-after-a-failure.md](pending-payment-after-a-failure.md) and the retry in [equal-clear-transfers.md](equal-clear-transfers.md).
+It supersedes [id-of-failed-payment](bugs/payments.md#a-later-payment-took-the-id-of-a-failed-one), [pending-payment-other-copy](bugs/payments.md#another-copy-repeated-a-pending-payment-without-an-id),
+[pending-payment-after-a-failure](bugs/payments.md#after-an-equal-failure-two-copies-both-paid-a-payment-without-an-id) and the retry in [equal-clear-transfers](bugs/payments.md#two-confirmed-clear-transfers-made-one).
 
 ## Problem
 

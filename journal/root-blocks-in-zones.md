@@ -2,7 +2,7 @@
 
 **Problem.** If the root stopped after a seal that the shards had minted and no gateway had its block, no wallet could sync or pay, not
 even within its shard. An anchor commits to the minted receipt root, and only the root's blocks hold its leaves. See
-[last-blocks-of-a-stopped-chain.md](last-blocks-of-a-stopped-chain.md).
+[last-blocks-of-a-stopped-chain](bugs/gateways.md#gateways-lacked-the-last-blocks-of-a-stopped-chain).
 
 The remedy is on the path of every transfer between shards, so its delay mattered most.
 

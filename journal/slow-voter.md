@@ -45,6 +45,6 @@ Each row is one run. The notices and the size limit were not measured apart.
 
 ## Wrong guesses
 
-- The notices seemed to replace the count of votes in rule TIME-1; see [one-slow-disk.md](one-slow-disk.md).
+- The notices seemed to replace the count of votes in rule TIME-1; see [one-slow-disk](bugs/consensus.md#one-slow-disk-halted-a-chain-of-7-nodes).
 - Three tests injected their faults while the committee was still in the barred views of its start, and passed by the phase of a 50 ms poll.
   One more channel shifted that phase. They now wait for blocks first.

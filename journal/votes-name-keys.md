@@ -1,7 +1,7 @@
 # Votes that name their keys
 
-This replaces the transitions and first views of [replaced-keys.md](replaced-keys.md), [abandoned-key-change.md](abandoned-key-change.md) and
-[late-restart-after-key-changes.md](late-restart-after-key-changes.md). A model designed and tested it.
+This replaces the transitions and first views of [replaced-keys.md](replaced-keys.md), [abandoned-key-change](bugs/key-changes.md#an-approved-and-abandoned-key-change-could-be-recorded) and
+[late-restart-after-key-changes](bugs/key-changes.md#four-key-changes-without-a-restart-invalidated-real-blocks). A model designed and tested it.
 
 ## Problem
 
