@@ -86,3 +86,56 @@ With the gateway on the nodes' cores, 37,330 and 40,318 transfers were still lat
   generator saw no blocks, and submitted 250,000 copies again. That recovery has since become parallel, and the run was not repeated.
 - The generator's connection held 3.6 MB of unread bytes. Shedding counts from the first read, so it misses the time before the
   connection's task runs. A timestamp from the kernel would show that time. The gain of shedding was not measured by itself.
+
+## Details as of release 0.4.0
+
+### Overload
+
+A transaction that would settle late is refused. Every queue on its path has a bound on its wait:
+
+| It waits | The bound | `limit` in `limit_refusals_total` |
+|---|---|---|
+| In the socket and the run queue of a gateway that lacks processor time | 100 ms, once most requests have exceeded that for 200 ms | `submission_wait_ms` |
+| Between a gateway and a shard that refuses | The gateway forwards little more than the shard takes | `forwarding_rate` |
+| For verification | 400 ms, and 120 ms while others of its source are refused. It applies only to what the next batch leaves. Clients get no turn while the gossip of 4 peers is older than 120 ms | `verification_wait` |
+| For the shard, the zone and the root | Backpressure | `shard_backlog`, `zone_backlog`, `root_backlog` |
+
+A node takes all gossip, and acknowledges what it holds or has as gossip, so nodes that judge the load differently hold the same
+transactions. For 1 s after a refusal it refuses all other backup copies, so that one node decides about each transaction.
+
+Payouts (2x16) and sweeps (8x2) are *bulk*. All other transactions, and shields of any shape, are *retail*.
+
+| | Retail | Bulk |
+|---|---|---|
+| Refused by the shard while | Backpressure applies | 384 are waiting (`bulk_backlog`). The limit falls with the oldest wait of either class, to 72 at 0.65 s. One that this node is still verifying counts 10 times, for the other nodes; those of another source count only up to the number of the sender's own |
+| In a verification batch | First | At least a quarter |
+| In a block | In order of arrival | As if it had arrived 0.4 s later, and at most 64 |
+| Share of a parent's limit | All | Three quarters of the short queue, and an eighth however much retail waits |
+
+The limit of 64 makes about 1,000 payouts, or 15,000 wages, per second the most that a shard takes.
+
+### Backpressure
+
+A pooled transaction waits in three *stages*: for its shard, its zone and the root. At each finalized block of a stage, a shard node
+notes how many of its outputs have passed, and the age of the oldest that remain. An age above 0.4 s is *high*.
+
+A client is refused while the outputs in a stage and before it have reached the stage's limit:
+
+| The stage | Its limit |
+|---|---|
+| Keeps up | None |
+| Has left work older than 0.25 s, or its oldest work is older than 0.4 s (shard), 0.6 s (zone) or 1 s (root) | What it passes in its *delay* at two thirds of its peak rate of the last 10 s, and at least 1,024 outputs. It also has room for all that the earlier load brings during a stall |
+| Has left high ages in 5 blocks in a row | What it passes in its delay and since its last block, at its mean rate of those blocks over at most 2 s, plus 128 outputs. At least 512 |
+| Is a parent without progress for 2.5 s | None, because same-shard transfers do not need it |
+
+A stage's delay is 2 s less the measured latencies of the later stages. The rest of the 3 epochs is for the gateway and the mint.
+While clients are refused, the limit stays in force, and the delay falls by 0.33 s each second to a *short queue*: 0.6 s for the shard,
+1 s for the zone and 1.5 s for the root. That costs no throughput, and leaves time for failed views. A source that has lately sent
+less than the busiest one gets up to a quarter more, so a flood through one gateway does not starve the others.
+
+The inputs are certified and the ages are on the node's own clock. Three Byzantine leaders are too few for the mean rate to apply,
+although they lower the capacity of their chain. A zone's backlog reaches only its own shards. Same-shard transfers are refused too,
+because a node cannot tell them apart.
+
+A parent's overload shows only after about 0.4 s, and a loss of capacity after 5 of its blocks. Transfers that are accepted meanwhile can be late if
+the load jumps to over four times the parent's capacity, or if that capacity falls below half of the load.

@@ -43,3 +43,14 @@ verified a transaction of each shape. The test suite uses circuits of at most 13
 
 Decoding checks each point with blst. The IFMA kernel's decoder would be several times faster for G1, but it rejects the
 identity, which a query may hold, and a ceremony runs once.
+
+## Details as of release 0.4.0
+
+| Change | What rejects it |
+|---|---|
+| A contribution is modified, reordered, repeated, or dropped from the middle | Its successor's Schnorr proof, or its own, which covers the digest of all earlier contributions |
+| A contribution cancels earlier secrets, or has the secret 0 | The Schnorr proof of knowledge, and the ban on the identity |
+| A power or a key point is modified, or a record is dropped without its effect | Pairing checks of random combinations of all points against the records |
+| A key is derived from another circuit | The same checks, against the constraints of this build |
+| A point is non-canonical or outside its subgroup | Decoding |
+| The transcript is rolled back to an earlier one, or started again | **Only `--receipt` and `--network`**: that transcript is valid by itself |

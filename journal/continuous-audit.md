@@ -50,3 +50,18 @@ cores here, because each of the 8 shards downloads, verifies and executes in tur
 
 In the test of a follower, with a second source that withholds the new blocks, the violation was reported 0.6 s after a forged proof became available, 0.4 s after a
 double spend and 1.0 s after an invented batch. That is one run without a network.
+
+## Details as of release 0.4.0
+
+A gateway cannot forge a block, but it could serve only a prefix of a chain. The audit therefore requires, for every chain, a
+certified block from its own start time or later, every block up to the newest that any gateway proves (unless `--until-ms` is given), and
+then every block that a verified block cites. It changes gateways whenever
+one fails, has no new block or sends a bad certificate. If no gateway extends a chain when asked after 15 epochs, the chain is listed in
+`stale_chains` and the audit fails.
+
+This relies on the auditor's clock. A chain is also stale if its last verified block is dated over 10 minutes ahead of that clock.
+
+To audit a halted network, or up to an agreed time, pass `--until-ms` with a Unix time in
+milliseconds; a time that is not after the genesis is an error. Each chain then ends at its first block from that time whose date no later
+block corrects, so the later blocks are downloaded but not executed. `--gateway URL` replaces the gateways of the network file, of which
+one with an unusable URL is skipped with a warning.

@@ -44,3 +44,47 @@ empty blocks; the search reads about 35 headers.
 | 30 processes at 500 transfers/s, load average 100 on 32 cores, one run | 2,114 reports received for 1,919 new ones (1.10), with 188 pulls: a late process makes its receiver change provider |
 
 Removing the pulls makes 4 of 8 simulation seeds strand receipts; see `simulation.md`.
+
+## Details as of release 0.4.0
+
+Delivery stores no position. A sender reads its finalized chain, and a receiver's position is part of its replicated state.
+
+Node `i` of a committee serves nodes `i` to `i + 3` (modulo 10) of each adjacent committee. Every receiver thus has four senders,
+of which at least one is correct.
+
+**Upward**, a *report* is a certified header, with the batch's outputs if it is a shard's. Every block with a batch is reported;
+of the others only the newest.
+
+1. One sender, the receiver's *provider*, pushes each report. The other three announce only their height.
+2. If an announced report has not arrived after 40, 80 or 120 ms, the receiver pulls it from that announcer. Each announcer has
+   its own delay and timer, so a false announcement delays no other pull.
+   An unanswered pull is repeated when a message of that sender arrives after a timeout of 200 ms, which doubles up to 1,600 ms.
+   No message arrives while the connection carries the answer, so a slow link gets no duplicates.
+3. The last sender that delivered a new report becomes the provider, so a dead provider costs one delay, not one for each block.
+   A receiver that lacks no report also replaces a provider that has been silent for 1.5 s.
+4. While a sender's answers end below its head, it only announces, and the backlog has the whole link.
+5. After a full answer, only the provider is asked. Another sender is asked again if no full answer follows within twice the time that
+   its own last answer took, or 10 s. So senders that share a link do not fill it with copies.
+6. From a pull of more than 8 blocks until 10 s after fewer are missing, each sender but the provider is asked later: by twice the time
+   that it last needed for the missing blocks, or at first by 45 ms for each. At most 64 blocks count.
+
+A receiver has one task for each child chain. It checks the certificate and the outputs before it buffers a report, and buffers only reports that continue its position
+(REPORT-1, REPORT-2). A buffered report can be replaced:
+
+- If its proof has more than 8 descendant headers, the receiver asks its other three senders, and keeps the shortest valid proof.
+- If the ledger refuses its certificate, as after a key change, the receiver drops it and its successors, and pulls them again.
+
+**Downward**, only the newest root header matters. All four senders push it, and zones relay it without waiting for a zone block,
+once they have its root block.
+
+For backpressure, the same senders push a *progress* message at most every 125 ms, and only after new batches. It
+holds the zone's newest certified header, and the root's with the status of all shards.
+
+Every sender repeats its newest height or root header after 750 ms without a newer one.
+
+| Limit | Value |
+|---|---|
+| Buffered reports of one child chain | 1,024, or 8 MiB with their outputs |
+| One report | 2 MiB |
+| One answer to a pull | 64 reports or about 1 MiB; 16 MiB/s to each receiver |
+| The sender of an invalid message | Ignored for 5 s |

@@ -53,3 +53,33 @@ A planted bug that ignores the start bound first showed in seed 44, after 20 see
 leader that had already proposed in the forgotten view, and a certificate with a forgotten signature reveals every older copy. The fault
 therefore restores the next leaders after a short stall, during a power loss of their peers. Drawn in every seed, the new faults displaced 5
 rare kinds from the first 12 seeds, so only half of the seeds have them.
+
+## Details as of release 0.4.0
+
+A node cannot tell a restart from the restore of an old machine image, so it treats every start as one (rules START-1 and START-2).
+A vote in view `v` needs a certificate of `v - 1`, whose 7 signers each hold one of `v - 2`. Any `w` witnesses include `w - 3` of those
+signers. If one of them is correct and not rolled back, the node learns a view `c` of at least `v - 2`.
+
+| Witnesses that answer | 7 | 8 | 9 | 10 |
+|---|---|---|---|---|
+| May be Byzantine or rolled back, the node itself included | 3 | 4 | 5 | 6 |
+
+At most 3 may be Byzantine. Within this limit no correct node signs two blocks in one view, and a nullify vote after a forgotten finalize
+vote causes no fork. Beyond it, a block is still safe if a gateway or the adjacent chain shows its certificate within the wait. The node
+then signs nothing up to that view, and imports the gateways' blocks.
+
+The limit prevents a fork, but not a halt. A node that sees a vote of its own that its log lacks treats that log as lost (rule LOG-6), and is
+no witness. So restored machines count among the 3 failed nodes, and 4 or more can stop the chain until its operators recover it.
+
+| Start | Cost |
+|---|---|
+| 7 peers are voting | One round trip. The node abstains in at most 2 views |
+| All 10 nodes, and the gateways and the adjacent chain answer | One round trip. The chain nullifies 2 views |
+| A member, a gateway or the adjacent chain is down, and fewer than 7 peers are voting | 2 epochs more |
+| Fewer than 7 witnesses | The node follows its chain, serves its peers, and logs the silent ones every 10 epochs |
+
+No rule can do the following:
+
+- **Notice every rollback.** A node whose forgotten vote reached only unreachable peers sees what a restarted node sees. With 3 nodes down
+  the latter must vote, so both do. Likewise a rollback of all 10 looks like a restart, unless another chain or a gateway shows a later block.
+- **Prove that no later block existed** after 7 lost logs. Losing the last copy of a block can leave the same disks as never making it.

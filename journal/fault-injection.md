@@ -99,3 +99,82 @@ The tool's own mistakes:
 At de92afd, `shardnote-bench faults --shards 2 --zones 1 --seed 1 --seconds 270 --epoch-ms 1000 --rate 200` injected 241 faults and
 found no violation. Of 54,000 transfers, 52,657 settled, 536 were refunded, 672 were refused as overloaded and 135 were not sent. The
 data was on tmpfs, and the load average was 90 to 180.
+
+## Details as of release 0.4.0
+
+### Faults
+
+The `shardnote` binary has no fault hook, and no fault needs privileges.
+
+| `kind` | At the start | At the end | Injected by |
+|---|---|---|---|
+| `kill` | SIGKILL | Restart; at once if `epoch_count = 0` | Signal |
+| `pause` | SIGSTOP | SIGCONT | Signal |
+| `throttle` | A slow host: SIGSTOP for `pause_epoch_count` and SIGCONT for `run_epoch_count`, in turn. Each is at most 1 | | Signal |
+| `partition` | Nothing passes between `targets` and `peers` | Held bytes are delivered | TCP proxy |
+| `partition_inbound`, `partition_outbound` | The same, only towards or only from `targets` | | TCP proxy |
+| `delay_links` | Each round trip between `targets` and `peers` takes `delay_epoch_count` longer | | TCP proxy |
+| `cap_links` | Each of their connections carries `bytes_per_epoch` in each direction | | TCP proxy |
+| `silence_dns` | Lookups of the peers' host names block. The first target is disconnected until one has begun | They fail, and new ones succeed | Preloaded library |
+| `skew_clock` | The system clock steps by `skew_epoch_count`. A node ignores a brief step | It steps back | Preloaded library |
+| `fill_disk` | No free space is reported, and writes to the data directory fail with ENOSPC | Space returns | Preloaded library |
+| `slow_disk` | Each sync takes `delay_epoch_count` longer | | Preloaded library |
+| `fail_sync` | EIO from the next sync of each kind of file, from all syncs but the log's, or from all | | Preloaded library |
+| `wipe_disk` | SIGKILL; the data directory is deleted | Restart | Files |
+| `wipe_in_turn` | `wipe_disk` for `epoch_count` on each target, once the previous one is `/ready` | | Files |
+| `flip_bits` | Bits flip at 8 offsets of each running target's history, 4 of them beyond local correction, and at 1 of its store | SIGKILL of all; one sector of each log file is overwritten; restart | Files |
+| `corrupt_file` | SIGKILL; one random file is overwritten in part, truncated or deleted | Restart | Files |
+| `roll_back_disk` | The data directory is copied | SIGKILL, and a restart on the copy | Files |
+| `kill_wallet` | `wallet send` is killed while it proves, after it submits or once it is saved | It runs again with the same `--id` | Signal |
+
+`kill`, `pause`, `wipe_disk`, `wipe_in_turn` and `roll_back_disk` also apply to gateways. The proxy is between nodes; gateways still
+reach every node. Neither a kill nor a failed sync drops unsynced writes.
+
+History ranges have 128 heights, so that they are completed and rewritten during the faults.
+
+The proxy and the library count the bytes and calls that each fault affects. A fault lasts beyond its `epoch_count` until it has had
+an effect, and one that has none is an `injection` violation.
+
+The preloaded library needs Linux with glibc and a C compiler. Without them a random schedule leaves its five kinds out, with a
+warning and the cause in `unavailable_faults`, and a schedule file that uses them is refused.
+
+### Wallet flows
+
+Four flows of real `shardnote wallet` commands repeat for the whole run. Each command is killed at a random step and then
+repeated until it succeeds.
+
+| Flow | One round |
+|---|---|
+| `payroll` | An employer pays 20 wages to workers on up to 4 shards, and repeats every earlier payroll that has refunded or unpaid rows. |
+| `shop` | A customer pays 3 invoices, and the shop sweeps its notes. |
+| `scan` | A member is paid. It then pays one id from three devices at once: its wallet, a copy from before the round, and a new restore from the mnemonic. |
+| `light` | The same with a light wallet. The flow needs 4 gateways, and is left out with fewer. |
+
+### Schedules
+
+Faults of links and `silence_dns` combine with any fault. Every other fault leaves out a process that one of the others already
+holds, and waits if that leaves it none. `flip_bits`, `fail_sync` and `skew_clock` wait for all their targets.
+
+Without `--schedule`, the seed draws up to one fault per epoch, of every kind. Most leave 7 nodes of each committee running.
+While 3 are stopped or cut off, a fourth is paused for 100 of every 200 ms, or 180 of 210.
+Now and then half or all of one committee fails or is slow, for up to 16 epochs. A seed fixes the schedule and the traffic, but not the
+timing of real processes.
+
+### What is checked
+
+- Everything that the history checker and the audit check, for the zones too. For `health`, every
+  process's `/serving` is read once per epoch, and `shardnote status --nodes` runs every 2 epochs. It may report
+  `refusing_payments` only within 30 epochs of a client's refusal, and `too_few_operators` only while fewer than 4 gateways are free of faults.
+- Every transfer settles within 3 epochs, unless one of the chains that carry it has an *outage*: more than 3 of its nodes are
+  faulty or recovering, and 3 epochs after that. A node is recovering until it votes and holds a new block, for at most 15
+  epochs. A shard that is only cut off from other chains must still settle its same-shard transfers.
+- Slow links, slow disks and isolation from other chains never excuse a chain from `liveness`. A throttled node, silent lookups, and a clock step that
+  nodes must ignore, excuse nothing.
+- No block is dated more than an epoch ahead, unless a clock step has lasted long enough for nodes to follow it.
+- No process panics or exits by itself, and every one is current again within 60 epochs of the last fault, without an operator.
+- Every wage, invoice and killed `send` arrives exactly once, every invoice ends as `paid`, a sweep merges the shop's notes, and
+  no wallet has lost or locked anything but fees. All devices of a member show the same balance.
+
+The report has the keys of `shardnote-bench load`, which include each shard's latency in 5 s windows, and also `fault_count`,
+`fault_counts`, `faults` (each with its `recovery_ms`), `outages`, `health`, which counts the probes and their alarms, and
+`wallet_flows`, which counts each flow's payments, refunds, sweeps, restores and kills.

@@ -68,3 +68,24 @@ they were at most 0.7 s behind on the same 4 saturated cores, and the fences per
 
 - The roles still call Tokio and gRPC directly, and the simulation does not run them. The block fetcher and the forwarder are free of I/O.
 - Sync processes are replicas. They are not partitioned by span.
+
+## Details as of release 0.4.0
+
+For each new segment, ingest publishes the chain's state, the header proofs, the completed tree groups, each transaction's id, and each
+batch's outputs, lookup keys and tree. Only a session of the own operator may subscribe. Receivers verify nothing, because wallets do.
+
+A receiver subscribes to all copies at once and applies whichever update comes first. It keeps the blocks of the last 60 epochs, up to
+256 MiB. Everything older is a query to ingest: old tree groups, which it caches, segments for scan wallets, and old seals for a new sync
+process. So a serving process is ready as soon as it has connected.
+
+| Event | Effect |
+|---|---|
+| An ingest process stops or pauses | The feed of its copy continues without a gap. A query goes to the next copy after a failure or 1/4 epoch, and first to that copy once the other is 1.5 epochs behind |
+| Both copies of a partition stop | Members of its shards, and payees of any shard, need another operator. Its chains become `stalled` |
+| A sync process stops or pauses | Its requests go to the next one, after a pause within 2.25 epochs |
+| A serving process stops | Its wallets reconnect to another gateway of the network file. Nothing is lost, because it holds no state of its own |
+| A receiver is 8,192 updates behind, which is 10 s at the peak | It subscribes again, and queries what it has missed, for 16 shards at once. Ingest keeps 64 MiB of lookup keys, so it recovers none of these tags again |
+| A recovery abandons a block | A receiver that holds the block restarts. After any recovery of the root, a sync process moves its tables aside and builds them again |
+
+All processes of an operator ask the same ingest process for a shard's read fences, so the nodes sign one
+batch for all of them.

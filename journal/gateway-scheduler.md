@@ -40,3 +40,28 @@ The cache evicted tables that a pass still held and filled their space again, so
 now stay and count. A table that is being loaded or built can still exceed the limit by its own size, so
 `tables_that_a_query_reads_stay_within_the_limit_of_the_cache`, whose cache is smaller than one table, still fails. That needs passes over
 files, with a checksum for each chunk.
+
+## Details as of release 0.4.0
+
+### Limits
+
+The defaults are sized for some hundreds of members behind one address, as behind a NAT or a SOCKS5 proxy. A connection that reads
+nothing delays only itself, until others need its memory:
+
+| Condition | Effect |
+|---|---|
+| Half of `max_buffered_bytes` is unsent | Reads other than a payment's wait for up to 3 s |
+| A request waits for that, or for other connections of its client | Each connection concerned closes if it holds over 64 KiB and has taken less than 2 kB in the last 0.5 s. `limit_refusals_total` counts it as `unread_responses` |
+| A response stays unsent for 120 s plus its time at 4 kB/s | Its connection closes |
+
+### Overload
+
+Each request's reads have a priority. A read starts while fewer reads of its own and of higher priorities run than there are cores, and
+each priority can always run one. So an overload delays syncs first, waits next and payments last.
+
+| Priority | Requests |
+|---|---|
+| 1 | Spend contexts, checkpoints, statuses and the events of a submitted transaction. They never wait for a core |
+| 2 | Waiting payees, and proving keys |
+| 3 | Segments, frames and manifests |
+| 4 | Passes over the light wallets' tables. With all roles in one process, they use at most half of the cores |

@@ -51,3 +51,16 @@ That is the one case in which the append-only list is wrong, because the root ma
   the nodes of such a shard must be initialized again. The fix is a record that retires the chains that the root has never cited.
 - Not tested: the web wallet across a growth, a network that commit 9e9d0dd wrote, and more than 6 shards.
 - `wallet create --shard PENDING` reports unreachable gateways. A wallet whose network file has an undone configuration prints a lag of `u64::MAX`.
+
+## Details as of release 0.4.0
+
+| Program | Learns it | Stores it |
+|---|---|---|
+| Node | From the root's header that records it, or from its parent's or its own committee. A zone or the root then connects to its new children | In the data directory |
+| Gateway | From that header or a node of the root, and follows the new chains. Serving and sync processes ask their ingest processes | In the archive |
+| Wallet, `status` | From its gateway, when a response has a later stamp. The request does not depend on any payee | In the wallet |
+| Audit | Like a wallet, or from the root's blocks. It audits a new chain from block 0 once another chain cites it | In `--state-dir` |
+| Backup | Like a wallet. It saves a new chain from its first block | In its `network.toml`, which a restore needs |
+
+An ingest process with `followed_shards` also follows each added shard whose index, modulo the number of shards at genesis, it lists.
+So an operator's partitions keep covering all shards. Any other gateway with `followed_shards` follows no added shard.

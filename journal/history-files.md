@@ -66,3 +66,46 @@ flipped bits on every node.
 - A gateway waited only for the shard's block of an old epoch. With that shard cut off it waited for ever, although the backfill had
   meanwhile fetched the zone's copy.
 - A start with the wrong key claimed a new history directory for the wrong chain. A directory without blocks now has no owner.
+
+## Details as of release 0.4.0
+
+### Damage
+
+Every read verifies the checksums. A scrub also reads all files from the disk, at 1 MiB an epoch on a node and 4 MiB on a gateway, or
+faster if a pass would otherwise take more than 302,400 epochs (3.5 days). It repeats at most every 300 epochs.
+
+| Finding | Response |
+|---|---|
+| At most one wrong byte in each KiB | The checksum identifies the right byte, and the frame is stored again. No other copy is needed |
+| More damage, an I/O error, or a missing or truncated file | The heights of the affected frames become a gap, which the backfill fetches. All other frames stay served |
+| The error was transient | Damaged frames are read again every half epoch, or as rarely as every 32 epochs if the attempts are slow, and served again once that succeeds |
+| A damaged index | It is rebuilt from the frames |
+| A log file without an index is unreadable, empty or has a damaged frame header | The history's height is *unknown* until a retry reads the file, or the chain has passed its range (rule HISTORY-1). `ListChainTips` and a recovery report that |
+| Blocks that a power loss has dropped | They are a gap like any other |
+
+History is *complete* when every height up to the newest block is stored, with no known damage. `/ready` requires that, so wiping
+nodes in turn, each after the last one is ready, loses no block. A disk that reports damage repeatedly should be replaced.
+
+### Backfill
+
+Gaps come from damage, from a node's snapshot and from a gateway's checkpoint. They are fetched with `GetFrame`, newest first, in 4
+concurrent runs of up to 2,048 heights from different nodes.
+
+- The next source is the one that was fastest for each block. A slow or faulty one is tried again after 30 epochs.
+- A node asks a further source after twice the time of its last frame, at least 2 epochs, and doubles that delay for each one. A late
+  response still counts. After a frame that took over an epoch it pauses as long, and a catch-up delays each frame by up to 30 epochs,
+  or 2 until a quorum has answered.
+- The gateways of the network file are asked only for what no node has sent.
+- A frame is stored once its certificates and body digests verify and its last block is the parent of the following stored block. A
+  stored frame that fails that link is fetched again. So 7 replaced keys cannot substitute old blocks.
+- A fetched frame counts as stored only after a sync.
+- On a node, verification takes at most half of a core, and rewrites a third. On a gateway, both share half of the cores.
+
+Nodes serve frames in every phase. Each peer has its own queue of 5 requests, the peers take turns, and none gets more than half of
+the time.
+
+### Stores of earlier releases
+
+Stores of versions 1 and 2 hold their blocks themselves. The first start copies them to log files, reads the copies back, and only
+then clears them from the store, which frees their space by the next restart. It needs as much free space as the store uses, and the process answers only afterwards. An interrupted
+copy continues at the next start. A block that cannot be read becomes a gap, and the old tables stay until a start finds it filled.

@@ -30,3 +30,16 @@ applied, because another shard has minted a later seal, and that shard could the
 ## What remained
 
 No ledger made a zone inherit its shard's record. [root-resumes-first.md](root-resumes-first.md) closes that, and moves all checks to the root.
+
+## Details as of release 0.4.0
+
+A later recovery can undo the block that accepted this record. The later record therefore *inherits* this one, and its first block
+accepts it again (rule RESTART-3). `propose` finds the records to inherit by itself.
+
+| Later recovery | Inherits | Enforced by |
+|---|---|---|
+| A shard or a zone | The root's last record | The root's ledger |
+| A zone | The last record of each of its shards that the root has accepted | The root's ledger |
+| The root | The last record of each zone and shard | The signers' nodes, from the headers and records that show its acceptance |
+
+So accepting a `silent` source can give up only blocks of the recovered chain, and never one on which another chain relies.

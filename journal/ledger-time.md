@@ -34,3 +34,19 @@ its reports still arrive; wallets refused those already.
 **Not solved.** Tags that were saved under wrong dates before version 4 stay in their tables, so a payment that was missed needs one
 `recover`. Nodes cannot verify tags, so a payer who skips a counter is still found only by `recover`, and only the device that runs it
 credits the request.
+
+## Details as of release 0.4.0
+
+*Ledger time* is the root's running time plus a constant (rule SEAL-4). It starts at the date of the first seal of block version 4,
+never goes back, and stops while the root does. So it falls behind the date by every stall, which needs no action. A shard has the
+ledger time of its minted seal.
+
+| Uses | For |
+|---|---|
+| Both times | The expiry of anchors and of requests, and the refund of a late batch |
+| Only ledger time | An invoice's `unpaid`, the days of tags and tables, and the start of a restore |
+| Only dates | The history, and the days of `recover` |
+
+A shard that has not minted for 10 epochs has its cross-shard transfers refunded (rule MASK-5). After 120 epochs, its next mint also
+expires the transactions that wait at that moment. After a stall of over 5 epochs, a shard's leaders therefore hold transactions back
+until they have a recent seal, for at most 3 epochs.

@@ -75,3 +75,68 @@ time, real queries and witness checks without proofs. The first two come from te
 | `light_wallet_is_exact_on_every_device` with 5 rounds, real binaries and real proofs | Every balance exact |
 
 [wallet-review.md](wallet-review.md) has the review of these rules, and the tests across a clock correction.
+
+## Details as of release 0.4.0
+
+### Requests and tags
+
+Each request has its own tag key. Its payer derives a one-time key from the tag key, the day and a counter, and signs the output's
+commitment with it. A copy of that tag on another output recovers another key, so it costs the payee nothing.
+
+| Tag key of | Every device looks up, for each day |
+|---|---|
+| A standing request | All indexes up to 16 after the highest one that was paid |
+| An invoice, which lasts at most 7 days | In the 8-day interval of that day and the next one: all indexes up to 32 after the highest one that was paid |
+| The head | The counters after the heads that it has applied, and the heads whose batch it has not seen decided |
+
+For each request the wallet looks up the counters from 0 until one is missing, with all their occurrences. So it finds a request
+that many payers share, and a retry after a refund.
+
+A device that has issued all 16 or 32 indexes syncs. If that frees none, an invoice that expires in the current interval takes the next
+interval's, and any other request repeats an index. Such a request is received like
+any other, but `request` warns and reports `linkable`: its holder and the holder of the earlier request share a tag key. A restored
+device starts at a random index in the upper half of each gap, because it cannot know the unpaid requests.
+
+The days of tags and intervals are days of ledger time, so no wrong clock hides a payment. A payer refuses an
+invoice of an interval that the payee does not look up yet (`request_dated_ahead`), as when the payer's shard has been cut off for days.
+
+### Reading
+
+| Read | Used by | What it reads |
+|---|---|---|
+| Complete sync | `balance`, `history`, `sync`, `requests`, `restore` | Every tag table since the last sync, the matching rows, and the *tail*: the home shard's blocks that it has not minted yet |
+| Background sync | `sync --background` | Only the days that have ended. It reports `stale`, and makes the next complete sync short. |
+| Wait for any payment | `watch`, `serve` | A stream of certified records with 8 slots. A complete sync runs at the start, every 30 epochs and after a gap, and finds what the records have missed. |
+| Invoice wait | `request --wait`, the web wallet | The same for a time that is chosen in advance, with 4 slots. Its result is that of a final complete sync, which the library's `watch_request` omits. A new sale needs 1 slot and no first sync. Unless its expiry is chosen, it has no final sync either, and its result is `stale`: a payment that it shows is certified, and `requests` finds any other. |
+| Scan | A device that was set up with `--scan` | Every output, from any one gateway. It counts the same tags as the other devices. |
+| Recovery | `recover` | Every output of some days, by trial decryption. It merges the notes that no lookup found into the head. A note whose tag only skipped a counter counts for its request on that device; the rest, and all of them on other devices, are listed as `recovered`. |
+
+A sync queries each tag table twice for 128 lookups, and fetches 16 rows. It continues with 512 at a time until nothing is
+left. A long sync or a restore commits every 32 closed tables, and resumes there. Because of the tail, same-shard payments and the
+spends of other devices are visible while the zone or the root is down.
+
+Each complete sync starts with a read fence. A payment needs none, because its head conflicts with any
+transaction that the device has not seen. During a wait, a fence every 3 epochs decides whether the wallet is `stale`. The wait of a new invoice is stale until its first
+sync, and fetches fences only while its stream is 2 epochs late.
+
+`serve` syncs before it calls a payment id unpaid or unknown, because a wait does not see the payments of other devices. For the same
+reason, it and `request --id` sync before they return an invoice, except with `new_sale` or `--new-sale`.
+Only a complete sync gives an exact balance, fails a transaction, or shows an invoice as expired. The 8 slots go to the newest unpaid invoices and to at least 2
+standing requests. A payment to any other request, such as one of another device, can wait for the next sync.
+
+### Operators
+
+The viewing key determines an order of the network file's operators. The first is the *entry gateway*, the only one that the device
+connects to, and the next 3 are its *peers*. With 5 operators, any one may be down or lie.
+
+| Failure | The wallet |
+|---|---|
+| The entry gateway is unreachable, or silent for 3 epochs | Uses the next operator |
+| It has answered no request for a checkpoint, or no submission, within 1 epoch | Also asks the next operator, and continues with the first that answers |
+| It stays behind the height that its peers report for 3 epochs | Uses the next operator |
+| No gateway has answered for 30 s when `--wait` or `--timeout` has passed | Ends the wait with an error |
+| It is silent for 1.5 epochs during a wait | Continues the wait at the next operator, without a gap |
+| A peer is reported unreachable | Replaces that peer |
+| A reply is wrong | Omits each peer in turn, and then the entry gateway |
+| A payment's checkpoint is more than 3 epochs old by the device's clock | Asks 2 more gateways, and takes the newest |
+| A certified block contradicts one that the wallet has verified | Tries the other gateways. If the nodes confirm the conflict, it answers only `history_conflict` from then on (rule WALLET-4) |

@@ -99,3 +99,70 @@ point. It would save an estimated 300 µs more, but the load would no longer com
 | `vote-before-sync` | 2 | `conflicting_votes: signer_index=7 of root both nullified and finalized in view=55` |
 
 Any change to the nodes changes what a seed does, so the script searches seeds instead of naming them.
+
+## Details as of release 0.4.0
+
+### Traffic
+
+By default, 40 million members pay each other (`--members N`). Their keys are derived on demand.
+
+- Transfers are due at even intervals, each on a random shard. Shard 0 has 1.25 times the mean rate, and the last shard 0.75.
+- 40% go to another shard (`--cross-shard-percent P`). Payees follow a Zipf law with exponent 1.
+- The payer is the holder of a random unspent note, so received money and refunds are spent again.
+- 4 probes per second must be rejected: a second spend of a note at once, 0.1 epochs later or 2 epochs later, and money from
+  nothing under the proof of another statement. Probes are not measured.
+- `--hot-shard-rate R` gives shard 0 its own rate. The other shards then share `--rate` equally.
+- `--payroll ROWS` adds one payroll run on shard 0, after a quarter of the run.
+
+A transaction that is not saved within 0.75 epochs is submitted again, with backoff. After `Overloaded`:
+
+| Transaction | The generator |
+|---|---|
+| A synthetic transfer, at its first submission | Gives up, and the transfer counts as infinite. Its notes stay reserved, because no refusal is final. The shard's next transfer submits the same transaction instead of a new one |
+| Wages, rows of a trace and opening notes | Retries after 0.1 to 0.8 epochs, with jitter. The latency includes all attempts |
+
+### Traces
+
+```sh
+target/release/shardnote-bench load --shards 4 --trace day.csv --balances balances.csv
+```
+
+| File | Columns | Notes |
+|---|---|---|
+| `--trace` | `offset_ms,sender,recipient,amount` | Sorted by offset, amounts in minor units. A member's shard is its index modulo the shard count |
+| `--balances` | `member,opening_balance` | One opening note for each sender. The network then has no fee unless `--fee` is given |
+
+The header line is optional. `--rate` is ignored, and `--seconds` leaves out later rows. Without `--balances`, every row has its
+own opening note.
+
+Consecutive rows with one offset and sender are a payroll run, which a tree of payout transactions pays. A row waits until its
+sender's notes cover it; rows that wait for the same notes are paid together, and small notes are swept first. Latency starts
+when the row's own transaction is proved, and the wait before that is reported as `funds_wait`. A row whose funds never arrive
+is unsettled.
+
+### Stages
+
+Every node exports histograms named `stage_NAME_seconds` on `/metrics`. The report sums their increase during the traffic over the nodes of each
+tier, as `count`, `mean_ms`, and the bucket bounds `p50_ms` and `p99_ms`. `shardnote-bench network stages --dir D [--seconds S]` reads them from any
+running network. A block's age counts from its timestamp, so it includes the difference between two nodes' clocks.
+
+| Stage | What is timed |
+|---|---|
+| `pooled`, `proposed` | From a transaction's arrival at a node until it is verified, and until the timestamp of its block |
+| `built`, `received`, `verified` | A block's age when its leader has built it, when a voter has all of it, and when the voter has executed it |
+| `certified`, `finalized`, `stored` | A block's age when its view ends, when it has 7 finalize votes, and when it is in the store |
+| `report_arrival`, `seal_arrival` | The age of a child's block, or of a root block, when it reaches a node |
+| `citation` | The age of a cited block when the citing one is proposed: of a shard block that a zone cites, a zone block that the root seals, or a seal that a shard mints |
+
+### A zone or the root alone
+
+`shardnote-bench parents` runs the real nodes of one zone and of the root, below 8 mock shards. With `--tier root` it runs only the root,
+below 8 mock zones, or `--zone-count`. A mock signs a block with random outputs every 60 ms and delivers it over real connections. It verifies no proof
+and ignores backpressure, so about 6 cores reach a zone's share of 100,000 transfers/s.
+
+```sh
+target/release/shardnote-bench parents --rate 15300 --seconds 10 --site-outage --pause-ms 100 --run-ms 100
+```
+
+`--site-outage` runs 7 nodes of each committee, and `--pause-ms` stops one of the measured tier's repeatedly. `certified` and `sealed` are the
+times from a mock's block until a client has verified the zone's and the root's block. A batch that is not sealed 3 s after the load is infinite.

@@ -62,3 +62,58 @@ itself. `payer_lag_ms` shows that delay, and a latency needs a generator that is
 
 Real processes never repeat a transcript, so equality cannot be the test. A feature differs if one threshold separates 6 paid from 16 unpaid waits, which
 noise does for 1 in 37,000 features. On the earlier wait, none of 36 features differed, and the wallets that closed early differed in most.
+
+## Details as of release 0.4.0
+
+```sh
+shardnote-bench load --shards 2 --rate 500 --member-rate 50 --wallet-pairs 4 --seconds 60 --json
+```
+
+With `--member-rate R`, light wallets make R of the `--rate` transfers per second, or all of them without `--rate`. They run the
+production wallet core on databases in memory, and only their proofs are simulated. A new network then has 5 operators, whose gateways serve TLS.
+`--serving-processes N` runs each operator's roles apart, with the options of `devnet up`.
+
+1. A new wallet connects, creates an invoice and waits for a whole 30 s.
+2. After 2 to 3 s, the payer opens its wallet and a new connection. It proves while the confirmation is shown, for 2 s.
+3. The payer presses Pay. Latencies start at this due time, also if the proof or the generator is late.
+4. The checker compares what the payee shows with the ledger. The payee then becomes the next payer of its shard, and spends that note.
+
+Wallets share no connection, TLS ticket or verified certificate. About 4 of their transactions per second are checked against the real circuit.
+Unmeasured load runs for 17 s before the first payment and 25 s after the last, so that every wait reads full tables.
+
+For every 43 payments, another wallet runs a complete sync, as 40 million daily syncs would beside 20,000 payments/s. Its first sync
+reads all of the current day, and it syncs again after each 5.5 million outputs, which are a normal day and 138 s at the peak. On a
+smaller ledger the syncs are cheaper than in production, unless an earlier run has filled it.
+
+`--wallet-pairs N` adds pairs of `shardnote wallet` processes with real proofs. Every 35 s, the payee runs `request --wait`, the payer
+runs `send`, and the payee then sends everything back. At the end, both must show the exact `balance`. Both wallets of a pair are on
+the shards of one generator, so cross-shard pairs need two shards for each generator.
+
+| Key | Meaning |
+|---|---|
+| `payer_p99_ms` | From Pay until the payer's call returns `settled` |
+| `payee_p99_ms` | From Pay until the payee shows a certified `paid` |
+| `payee_with_proving_p99_ms` | The same, plus the time in which the payer connected and proved before Pay |
+| `wallet_bytes_per_payment` | The mean TCP payload of payer and payee in both directions, with TLS |
+| `gateway_cpu_ms_per_payment` | The CPU of all operators' processes, ingest included. What they used before the first invoice is divided by all transfers, and the rest, syncs included, by the member payments |
+| `member_path.cpu` | For each gateway role and the generator: the cores before the first invoice and in the busiest 5 s, and the core-ms that a payment adds |
+| `member_path.distributions` | Percentiles of the latencies and bytes, and of the figures below |
+| `member_path.failures` | The failed steps. Each is also a violation, so the command exits with 1. A failed payment counts as infinite |
+| `member_path.counts` | The checked payee views, balances and witnesses, the generators' memory, and the CPU samples that no gateway answered |
+| `member_path.windows`, `outside_outage`, `during_outage` | The first five keys for each 5 s of due times, and for the windows without and with an `--outage`. Waits accumulate for 30 s, so the first windows show too little CPU |
+
+| Figure in `distributions` | What is measured |
+|---|---|
+| `invoice_ms`, `preparation_ms` | Creating a wallet and its invoice; the payer's time from opening its wallet until it has the proof |
+| `payer_lag_ms` | How late the payer opened its wallet. A large value means a late invoice, or a generator that is short of CPU |
+| `payer_certified_ms` | From Pay until the payer has the root's certified decision. `settled` also waits until every healthy shard has reported its mint |
+| `payer_bytes`, `sync_ms`, `sync_bytes` | The payer's share of the bytes; a daily sync |
+| `process_send_ms`, `process_payee_ms` | From the start of a pair's `send` until its exit, and until the payee prints `paid` |
+| `process_spend_ms` | The payee's own `send` |
+
+Values are rounded up to 3 digits. `--outage none:60:120` declares an outage that leaves every committee healthy, such as that of a site with 3 seats
+and one operator; every transfer must then still settle within 3 epochs. Each waiting payee takes a file descriptor of the generator and of its gateway.
+
+A member payment costs the generator about 40 core-ms, measured at 30 payments/s and opt-level 2 on saturated shared cores, and each waiting payee about 0.8 MB.
+All waits get an update at the same moment, so a timer spreads the work of those that are already paid. Give the generator at least twice its mean need, and
+discard a run with a large `payer_lag_ms`.

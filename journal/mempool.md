@@ -119,3 +119,70 @@ accepted one within 2.9 s, and the other zone's shard refuses none.
 
 The budget belongs to a connection, so a client that reconnects gets a new one. Keying it on the address would make one flooding
 process on a gateway's host block that gateway. The node API is meant for gateways, which screen proofs themselves under a flood.
+
+## Details as of release 0.4.0
+
+### Admission
+
+A shard node answers a submission once the transaction is pooled or has failed. The checks run from the cheapest to the proof:
+
+| Step | Check | Error |
+|---|---|---|
+| 1 | The node has caught up and votes | `Unavailable` |
+| 2 | Structure (TX-1, TX-2, NULL-1) | `Invalid` |
+| 3 | The id is pooled, or among the last 65,536 that this node saw finalized | none: acknowledged |
+| 4 | No pooled transaction has the same nullifier or nonce | `Conflict`, or `UnknownAnchor` from a node that lacks the anchor's block, which may have expired the pooled one |
+| 5 | The shard and its parents are not overloaded, the pool and the source's queue have room, and the source is within its budget | `Overloaded` |
+| 6 | The anchor is not ahead of this node | `UnknownAnchor` |
+| 7 | Shard, anchor, nullifiers, nonce and balance against the finalized state | `Invalid`, `Expired`, `Conflict` |
+| 8 | Proof and clear signature, in a batch | `Invalid` |
+
+`Unavailable`, `Overloaded` and `UnknownAnchor` are retryable. An acknowledgement is not a promise: a transaction is saved only
+once a finalized block holds it. A restarted node answers `Conflict` to a transaction that was finalized before the restart.
+
+A batch holds up to 128 transactions. It starts at once on an idle node, 20 ms after the previous batch on a busy one, and as soon
+as 64 are waiting. After a block of fewer than 128, a voter leaves gossip and retail backup copies for up to 80 ms, or 180 ms in rounds, and verifies them
+with the next block. A leader verifies its queue before it proposes. `worker_thread_count` batches run in parallel, on threads with a low scheduling priority (nice 5). Verdicts are cached by the hash of all bytes
+(TX-3). A voter uses the same cache, and verifies whatever it has not seen before it votes.
+
+A clear debit may be up to 1,024 nonces ahead of its account; leaders propose debits in nonce order. A debit is *executable* if
+the pool holds all earlier nonces and the balance covers their total, and otherwise *waiting*. A waiting debit may never pay a fee,
+so it counts only against its own source. Each finalized block evicts the debits that it has made unexecutable.
+
+A transaction leaves the pool
+when it or a conflicting one is finalized, when its anchor expires, or when its account can no longer cover it.
+
+### Limits
+
+A *source* is one committee member, the screened or the unscreened submissions of one
+operator, or all unauthenticated clients together. Each has its own queue, and a batch takes from the queues in turn.
+
+| Limit | Value |
+|---|---|
+| Queued transactions of one source | 1,024 for each worker. Once that many wait in total, a client gets an equal share |
+| A source's part of a batch | 8, plus its valid transactions since its last invalid one |
+| Invalid proofs or signatures of one source | 50 at once and 50 per second. Beyond that its queue is dropped and it gets `Overloaded` |
+| Pooled transactions, without waiting debits | 16,384. Clients are refused from 8,192, which leaves room for what other nodes have acknowledged |
+| Waiting debits | 512 for each source, and 8,192 in all |
+| Gossip that waits for its anchor's block | 512 for each member |
+
+A node logs and counts each limit that is reached, with its source; see monitoring.md.
+
+### Gossip
+
+A node sends a client's transaction to the other nine after verifying it and before acknowledging it. They do not forward it.
+A gateway marks its other three copies as backups; such a node gossips only if no copy from a peer has arrived after 100 ms. While the
+pool holds at most 256 transactions, one that is not final after 0.25 s is gossiped again, and then after 2, 4, 8 and every 16 s.
+Of those that no finalized block has omitted, it repeats only 80 a second, because they may wait for a slow link. Gossip whose anchor is
+up to 64 blocks ahead waits for that block.
+
+### Abbreviated blocks
+
+Packet loss limits each TCP connection: under CUBIC, 1% at a round trip of 20 ms leaves about 0.9 MB/s (derived). So a shard's proposal of 12 KiB or more
+holds only the 32-byte digests of the gossiped transactions that are among their sender's newest 896. Each node keeps the last 1,024 to
+2,048 of each member: about 30 MB of payments in all, and at most 16 MiB encoded for one member. A zone's proposal
+never holds outputs.
+
+A voter that still lacks a part after 2 ms asks the leader for the missing parts. A node that lacks a certified block asks four of its
+signers, and after 250 ms fetches the whole block. `expanded_blocks_total`, `part_requests_total`, `proposal_requests_total` and
+`block_fetches_total` count these cases.

@@ -30,3 +30,23 @@ connections, and fail if it changes.
 `shardnote-bench load --shards 2 --zones 1 --rate 2000 --seconds 30`, with simulated proofs, on a 32-core machine at a load average of
 about 125: the 40 nodes had received 554,000 messages at the last reading and dropped none. The 20 MB/s of a zone at 150,000 transfers/s was
 not run; a test sends bursts of 7 MiB from one peer without a loss.
+
+## Details as of release 0.4.0
+
+Each peer has its own budget on each channel, so it cannot crowd out another.
+
+| Received and not yet read | From the own committee | From a parent or child |
+|---|---|---|
+| Votes, certificates, certificate requests | 256 KiB each | None |
+| Timeout notices | 16 KiB | None |
+| Blocks, block requests, gossip | 8 MiB each | None |
+| Recovery | 8 MiB | 64 KiB |
+| Delivery | 8 MiB | 8 MiB |
+| **Total for one peer** | **41 MiB** | **8 MiB** |
+
+A budget also holds at most 64 messages, or 16 blocks. Beside it, a connection holds the one message that it is reading, of up to
+8 MiB. At 150,000 transfers/s a zone receives about 2.5 MB/s from each of 8 shards, so a delivery budget lasts 3 s.
+
+A message that does not fit waits for 1/50 epoch and is then dropped, and so are the next ones until one fits. Unsent messages
+above 16 KiB are limited to 32 MiB for each peer. `dropped_messages_total` counts the drops in both directions; the protocols
+above repeat what they need.

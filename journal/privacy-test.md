@@ -115,3 +115,109 @@ record targets failed within 500 inputs: four panics, and allocations of 2 and 4
 used stored fields as indexes and sizes unchecked. Summaries, indexes and tags now end in a BLAKE3 checksum, and a page's rows are
 checked against their root before they are unpacked, so corruption is a storage error. Rows that are only served stay unchecked,
 because wallets verify them. These records are not mutated inside their checksum: only the gateway writes them.
+
+## Details as of release 0.4.0
+
+### Leak search
+
+Real wallets with real proofs pay within and across shards on 40 nodes and 4 operators: wages, a sweep, an unshield, sales at two
+tills of the employer, and invoices of a scan and a light wallet. They use the library and the commands `wallet payroll`, `request`,
+`request --wait`, `send`, `requests`, `sweep` and `history`.
+
+The search knows every key, tag key, address, amount, memo, payment id and note opening. In messages it also looks for lookup keys.
+It looks for each in both byte orders as raw bytes, hex, decimal, base64 and Bech32 at every alignment, `Debug` and JSON lists, and
+escaped strings. Messages between nodes are encrypted on the wire, so they come from 70 production nodes in the simulation, with
+simulated proofs. With `--quick --epoch-ms 2500`:
+
+| Recording | Size | Private values | Public values found, as a control |
+|---|---|---|---|
+| Wallet to gateway, with payments and table queries: headers and bodies, both ways | 1.2 MB | none | commitments, the unshielded amount |
+| Operator to operator | 0.3 MB | none | the network id |
+| Gateway to nodes, with every block | 2.1 MB | none | commitments, the unshielded amount |
+| Node to node, on all channels | 13 MB | none | commitments |
+| Data directories | 12 MB | none | commitments, the unshielded amount |
+| Logs at `trace`; on one node of each committee and the gateways, of all libraries too | 108 MB | none | node keys, the network id |
+| Stderr of the wallet commands at `trace`, of all libraries too, without the summary of `payroll` and the warning about a paid invoice | 7.4 MB | none | the gateways' addresses |
+| Metrics and the status reports | 7.7 MB | none | the supply, node keys |
+| A till's key and directory, also searched for the shop's balance | 0.2 MB | none but its own sale | the amount of that sale |
+| Control: the wallets' own files | 1.0 MB | addresses, amounts, memos, payment ids, openings, tag keys | |
+| Control: a query with planted keys | 644 bytes | the tag key, the lookup key | |
+
+The till's key is also tried on every output of the run's payments, as payee and as payer. It opens only the till's own sale.
+
+### Sequence, sizes and times of calls
+
+`cargo test --release --workspace --test light_wallet privacy` compares real light wallets in simulated time, in which storing a
+payment takes 30 ms. It records each call's method, request size, reply size, start and end, the size and time of each message of a stream, and when the process exits.
+
+| Compared | The entry gateway | Result |
+|---|---|---|
+| A paid and an unpaid wallet, in a sync, a background sync, an invoice wait and `watch` | Is honest, drops a call, replays replies, replays queries to the peers, delays replies, or delays or ends a stream | Equal |
+| The same in a wait whose peer fails, and whose payment arrives during a periodic sync | Is honest | Equal |
+| The same in a wait that is killed, and in the first request of the next process | Is honest, or sends invalid certificates during or after the payment | Equal |
+| The same in `watch` while the root is down | Is honest | Equal |
+| A same-shard and a cross-shard payment | Is honest, drops a call, delays events, or ends the stream | Equal |
+| Controls: a wait that ends with the payment; both payments while the root is down for 20 epochs | Is honest | Different |
+
+In the reads, no query key repeats, no share or reply is in the clear, and a replayed query returns the same bytes. The tests of
+`shardnote-pir` also replay a query under another manifest, and corrupt its answer. For scan wallets, `--test wallet privacy`
+compares the requests to an honest gateway.
+
+### Paid and unpaid waits on real processes
+
+On the network of the leak search, 47 light wallets wait for an invoice at once, for 12 epochs. One payout pays 15 of them. For each method that a
+wallet calls, its own proxies record the number, total size and largest size of requests and of responses, and when they start and end. A feature
+*differs* if one threshold separates a group from the 16 unpaid wallets of its shard. Smaller effects are left to the exact comparison above.
+
+| Group | Result |
+|---|---|
+| 6 wallets that are paid within their shard | No feature differs |
+| 6 wallets that are paid across shards | No feature differs |
+| Control: 3 wallets that close once they are paid | Different |
+
+### Connection times
+
+This observer knows when each member submits a transaction and when one payee reads, as a network provider or all operators
+together would. A single operator sees both only if it is the entry gateway of both. The observer ranks all members by how likely
+each is the payee's repeated payer.
+
+The figures come from a model, with 10,000 trials each. 40 million members make 32 payments a second, the average load, at random
+times. 80% of them make 40% of the payments, and 0.1% make 10%. The invoice wait is 30 s, times the share of their duration for which gateways saw the real waits above;
+the other intervals are assumed habits.
+
+| The payee | The payer ranks first after 1 payment | 2 | 3 | 4 |
+|---|---|---|---|---|
+| Waits 30 s for each invoice | 0.1% | **98%** | **100%** | **100%** |
+| The same, among 100 waits for other payers | 0% | 2% | **83%** | **93%** |
+| Syncs within 10 minutes of each payment, and at no other time | 0.005% | 19% | **92%** | **99%** |
+| Runs `watch` or `serve` for 10 hours on each of 28 days | below 0.01% | below 0.01% | below 0.1% | below 0.1% |
+| Runs `sync --background` on each of 28 days | below 0.01% | below 0.01% | below 0.1% | below 0.1% |
+| Control: waits 30 s on an idle network | 99.8% | 100% | 100% | 100% |
+
+So a payee with regular payers should use `watch`, `serve` or a daily background sync instead of `request --wait`. The model favors
+the observer, who recognizes each member across connections and knows how active each is. It leaves out daily rhythms and paydays.
+
+### Linkage
+
+On 4 shards in 2 zones, each payee pays its note on after an exponential delay, 40% across shards. Notes, ciphertexts and blocks
+are real; proofs and time are simulated. A classifier sees every byte of every transaction, strings that two of them share,
+anchors, submission times and each shard's traffic volume. It is told the answers for half of the burns and scored on the rest.
+The *prior* knows the traffic model and guesses the source shard, and that shard's next transaction. Seed 0:
+
+| Transfers/s | Mean re-spend | Transfers | Destination: classifier | prior | Spender: classifier | prior | uniform guess |
+|---|---|---|---|---|---|---|---|
+| 1,000 | 10 min | 38,854 | 59.7% | 59.7% | 0.15% | 0.15% | 0.005% |
+| 1 | 10 min | 7,243 | 61.0% | 61.0% | 0.48% | 0.63% | 0.05% |
+| 20, on nodes | 10 min | 1,177 | 59.0% | 59.0% | 0 of 28 | 0 of 28 | 0.18% |
+| 1,000 | 2 s | 13,030 | 60.2% | 60.2% | 0.14% | 0.14% | 0.02% |
+| 1.3 | 2 s | 4,675 | **68.0%** | 60.2% | **48%** | 43% | 0.17% |
+| Control: tags hold the destination and the spent commitment | 10 s | 1,225 | 100% | 60.6% | 100% | 0.6% | 0.2% |
+
+- Only the row with nodes runs consensus and includes message sizes. The others execute the ledger's blocks directly.
+- The spender is scored on burns that are spent within the run. The first row has 648 of them and one hit, so it shows only that
+  the rate is below about 1%.
+- Time itself is a small advantage. At one transfer per epoch with 10-minute re-spends, the best guess of the spender is right once
+  in 160 to 210 tries, against once in 2,100 for a uniform guess among all later transactions of the 2-hour run.
+- At about one transfer per epoch, **money that is re-spent within seconds is linked half of the time**, because only 3 notes are
+  in motion. Amounts and parties stay hidden.
+- The classifier does not see IP addresses, with which a gateway links the transactions of one submitter.

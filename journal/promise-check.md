@@ -193,3 +193,67 @@ wallet of 0.1.0 reports its payment as `pending`. The script no longer requires 
 `scripts/check-promises --seed 1` passed on the binaries of 57c85d9, which have tills, the new scan download and the fixes of both
 reviews. It took 260 s at a load average of 140 to 200, with 1 s epochs, 200 background transfers/s and 151 payments. `own_view` had
 2,154 cases, and the slowest timed settlement took 2.01 epochs. The upgrade was not repeated on these binaries.
+
+## Details as of release 0.4.0
+
+### The run
+
+On 2 shards with 5 gateways, 4 scan wallets and a light wallet pay each other without pause, and another wallet pays only across
+shards. Their proofs are real. The light wallet and the employer each have a second *device*, which is restored from the mnemonic.
+A till issues invoices through the HTTP API, and one wallet pays 4 of every 5 through its own.
+Some commands are killed, run twice at once or repeated, on the other device if there is one.
+
+| Phase | Faults | Also |
+|---|---|---|
+| 1 | None | An invoice is paid under 3 ids, 2 of them at once; an unshield is repeated |
+| 2 | In each committee, one node is killed, one paused and one wiped | A payroll is killed on each device |
+| 3 | One gateway is also wiped, and later one paused; then everything returns | Both devices continue the payroll at once |
+| 4 | All of shard 1 is down beyond `refund_timeout` | Payments go to it, and so does a payroll from both devices. One refunded wage is marked as paid, and another is withdrawn with `--amend`. Refunded payments are cancelled and repeated |
+| 5 | Every process is killed right after a payment is saved. 3 nodes of each committee and all gateways are wiped, and those nodes return last | |
+| 6 | None | Unsettled ids are repeated. Each wallet is restored, repeats an id from the copy, and sends its whole balance |
+
+The network counts as *healthy* while 7 nodes of each committee and 4 gateways are up.
+
+### The upgrade
+
+With `--upgrade-from`, the old executable runs phase 1, with two light wallets of its own. The coordinated restart of
+CHANGELOG.md then replaces phases 2, 3 and 5. Three chains stop before the gateways, so that transfers are in flight:
+
+| Stops | Leaves |
+|---|---|
+| The root | Transfers that are saved, but not sealed |
+| The zone | Transfers and a payroll that are saved, but not reported |
+| Shard 1 | Transactions that are built, but not saved |
+
+Every wallet is converted while the network is down. After `devnet up`, a new light wallet and the second devices join, and the
+clients pay for one anchor window, so that no unsaved transaction can be saved later.
+
+### The checks
+
+Each key of `promises` has `case_count`, `violation_count` and the first `violations`. A check without a case fails.
+
+| Key | Holds if |
+|---|---|
+| `saved_is_never_lost` | Every entry that a wallet ever showed as confirmed is in its restored copy, at the same height |
+| `conservation` | Each balance equals the intended payments less the fees, and can be spent. Without load, the fees also match the audit's totals |
+| `exactly_once` | Each payee has each payment and wage once, with its amount, and nothing else |
+| `mint_or_refund` | A payment to the stopped shard is either received or refunded, and can be disclosed only if it is received |
+| `unpaid_wages` | Both devices of the employer list exactly the refunded wages, and none once these are paid again |
+| `payment_outcomes` | `settled` and `paid` follow the payee's receipt. After `unpaid` or `unknown_payment`, only a repetition or another device pays |
+| `payroll_outcomes` | A payroll is `paid` only after its last receipt, and is `paid` in the end. A marked or withdrawn wage is never received, and every device refuses the file from before the amendment |
+| `cancellations` | A cancelled id is `final`, and no repetition of it is received |
+| `invoice_outcomes` | A till's `paid` follows the receipt and is never revoked, its `unpaid` has no receipt, and each receipt ends as `paid` |
+| `settlement_time` | With 10 and with 7 nodes, a scan wallet reports a cross-shard payment as settled within 3 epochs of submitting it |
+| `own_view` | After a confirmation, every history of the paying device lists the payment, also while gateways are down. While the network is healthy, so does every history of the payer's other device, and the next history of each device of the payee |
+| `restore` | A second device and a restored wallet have the balances and entries of the original |
+| `privacy` | No file of a node or gateway holds a private amount, memo, id, address or mnemonic, and the search does find a public amount |
+| `audit` | `shardnote audit` passes before and after, with the same supply |
+| `exit_status` | No command crashes |
+| `background_load` | The load settles, and its history checker finds nothing but the wallets' transactions, with their fees and the unshielded amount |
+| `upgrade` | The transfers above are in flight, each process then runs the new executable, and a wallet's balances and history are equal before and after its conversion. The old executable refuses a converted wallet, and its audit fails |
+
+The run ends with `error` if a process exits by itself, or the network does not recover within 60 epochs.
+
+Partitions, clock skew, full disks and corrupt files are left to fault runs. A kill does not drop unsynced writes.
+The privacy check reads files, not network traffic. Pruning, key changes, overload, Byzantine leaders, lying
+gateways and the query pattern of light wallets are left to the tests.

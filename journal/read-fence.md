@@ -38,3 +38,34 @@ The batches dominate at full size. Asking only 7 nodes first, or one stream to e
 
 **Open.** A light wallet's `serve` still syncs for a chosen id, because only a complete sync finds every payment, and 5 of those in each
 epoch would cost the operators far more than the checks. That sync shows the time of the sale to its gateway.
+
+## Details as of release 0.4.0
+
+### Read fences
+
+For each shard, the gateway batches wallets' nonces at most every 50 ms, and asks all 10 nodes to sign the batch
+(rule FENCE-2). A process collects at most 250 batches per second, so with 64 busy shards a nonce waits for up to
+256 ms. A shard without a syncing wallet costs nothing. A gateway that reaches fewer than 7 nodes of a
+shard serves its blocks, but no fence, so wallets get theirs from another gateway.
+
+### What an answer covers
+
+Every sync starts with a read fence, by which 7 nodes prove that the wallet has everything that its shard
+had saved before the command or request began. No clock takes part.
+
+| Key | Meaning |
+|---|---|
+| `as_of` | The answer includes everything up to the home shard's block with this height. It is `null` in an error. |
+| `final` | The ledger prevents any change of the outcome: the payment is settled or cancelled, or the invoice is paid or unpaid. Only a later invoice of the same order can still make it `paid_late`. A paid payroll is not final, because a revision can add wages. A history entry is final once its own status cannot change. |
+| `stale` | The wallet has no fence: the shard is stalled, or every gateway is behind or unreachable. |
+
+| In a stale wallet | The answer is |
+|---|---|
+| A payment or payroll whose outcome is not final, or an invoice that lacks its amount | `wait` |
+| `payroll`, also a dry run | The error `stale`. `--allow-delay` still pays wages that are due |
+| A lookup of an id that the wallet lacks | The error `stale`, or that of the sync |
+| `request --id`, also with `--recover`, for an id without a request or a payment | The error `stale`. `--new-sale` needs no fence |
+
+In a scan wallet's `serve`, a lookup, a balance and an invoice with a chosen id wait for the next fence, which takes up to 0.2 epochs and
+a round trip. Final answers and `new_sale` do not wait. A light wallet's `serve` answers a balance and a `wait` at once from its
+last check, so those can lack newer payments than `as_of`; it is `stale` once it has had no fence for 10 epochs.

@@ -121,3 +121,79 @@ only every 64th of the former would save 28%. Much more needs fewer blocks when 
 The argument counts every peer that does not vote as one that has lost its votes. That was wrong for a node that distrusts its consensus
 files: it is `Rejoining` for 20 epochs and then votes with its journal, so V could be below its finalize votes. It now reports no
 progress until it votes.
+
+## Details as of release 0.4.0
+
+### Files
+
+| Path | Contents | Size |
+|---|---|---|
+| `<key_file>.0.wal`, `<key_file>.1.wal` | The log: recent votes, and the blocks that `data_directory` has not synced | 2 to 4 MiB each with small blocks. The files keep the largest size that they have needed |
+| `<key_file>.batches/` | On a zone, the outputs of the blocks in the log, and of the reports that wait for a block | About 16 MiB, and 8 MiB more for each shard with a backlog |
+| `data_directory/clock` | The machine's boot time. It may be deleted | 41 bytes |
+| `data_directory/store` | The state | About 40 bytes for each nullifier |
+| `data_directory/history` | The finalized blocks; see history.md | Grows |
+| `data_directory/root-blocks` | On a zone, the root's recent blocks | Up to 4 GiB |
+| `data_directory/store.corrupt` | A store that was verified as damaged. The node deletes it once it has found a copy | |
+
+`data_directory` may be wiped or restored from a backup without the loss of a vote. Do not restore or copy the log: a restored one is
+safe only within limits. A running node
+locks its key file, so a second process with that file exits with an error.
+
+### Phases
+
+The node answers clients only in `voting`, and only once its head includes every block that was final at its start (rule LOG-5).
+`GetHead` needs only the latter, and its status, its health and `GetFrame` need neither. Its probes also require verified progress.
+
+| Phase | The node | It ends when |
+|---|---|---|
+| `catching_up` | Verifies a state that is in doubt. Replays its own history, and downloads blocks or a snapshot | 6 peers have answered, and it is within 8 blocks of the highest certified height, and it has its start bound |
+| `rejoining` | Follows the chain and signs nothing, because its log is lost or its head is below the log's floor | Its head has reached its start bound, or the floor |
+| `voting` | Runs consensus | It falls 32 blocks behind, or stays behind without progress for 3 epochs |
+| `disk_full` | Signs nothing, and still serves its peers | The volumes of the data and of the key have 32 MiB free |
+| `diverged` | Cannot execute a certified block, although its state is intact. It signs nothing, changes nothing and serves its peers | It tries again after 60 epochs. Compare its release with its peers', and run the audit |
+
+In every phase the node polls each peer once in each epoch, and a reply counts however late it is. It believes a height only with that
+block's certificate. If at most 3 peers show a height and none of them serves its blocks, the node votes without them. Until its chain
+has passed that height, it stops voting again only if 4 peers are ahead.
+
+### Failures
+
+None of these needs an operator, except to free a full disk, to remove another chain's store, or to recover a chain on which 4 nodes have lost their logs.
+
+| Failure | What the node does |
+|---|---|
+| Restart or power loss, of any number of nodes | Replays its log and continues |
+| One damaged sector in the log, of any number of nodes | Restores the page from its frame's parity |
+| A block in the log is damaged beyond that | Fetches it from a peer |
+| A failed write or sync | Restarts within its process, and answers its probes meanwhile. After a failure of the store it reads the whole store, and keeps it if that succeeds within a minute |
+| Behind its committee | Downloads certified blocks. Beyond 256 blocks, plus one per 1,000 state entries or per 60 ms of its last snapshot download if that is more, it installs a snapshot |
+| Empty or rolled-back `data_directory` | Catches up, from the gateways if no peer has its blocks, and votes with its log |
+| The log is missing or damaged beyond repair, or is found to be restored | Rejoins once the chain has passed the start bound from 7 peers |
+| Reads of several pages of one log file fail | Rejoins in the same way, and then rewrites both files. Until then it reads them again in every epoch, and restarts with its votes if that succeeds |
+| Damaged or missing blocks | Corrects or fetches them, and keeps voting |
+| Slow source of blocks | Asks the peer whose last response was fastest for each block. A slow peer costs one response of at most 2 epochs in every 30 |
+| Slow source of a snapshot | Waits at most 6 epochs plus 1 s for every 100,000 entries requested, and then starts again with the peer that has failed least. Every timeout after the third, or every 4 failures of any kind, halve that rate. A link finishes if it carries one chunk, up to 2.6 MB, in 60 epochs |
+| The store belongs to another chain or network | Refuses to start and changes nothing. An operator corrects or empties `data_directory` |
+| The state does not match its head | Merges a peer's snapshot over it |
+| The store fails a checksum, lacks a file, or returns `EIO`, `EBADMSG` or `EUCLEAN` for a minute | Moves it aside, and rebuilds it from its history or from a snapshot |
+| The state is damaged on all 10 nodes | After 10 epochs without a snapshot, executes its history again from height 0 |
+| The key also runs on another machine | Peers accept one connection for each key. A process that they refuse logs that as a possible cause every 10 epochs. If each process has some peers, the committee logs `one key runs twice` with the seat. A process that sees a vote of the other stops signing |
+| Full disk | Stops signing, logs an error, reports `disk_full`, and resumes when there is space |
+
+A snapshot is checked against the state digest of a certified header (rule BLOCK-4) before it changes any entry. Until then its
+differences from the state are in an unnamed file in `data_directory`, so an empty node needs free space for twice the state. The blocks
+that it skipped are backfilled, because gateways and `shardnote audit` read every block of every chain. The store
+keeps those of them that were in the log until the history is complete.
+
+A node serves one snapshot to each peer, from an iterator that keeps no later write in memory. It expires 60 epochs after the last
+chunk that was sent for the first time.
+
+Limits:
+
+- A rejoining node needs 7 other voters, so it counts as one of the 3 failed nodes until it is ready. If 4 nodes of a
+  committee lose their logs at once, the chain stops until its operators recover it.
+- A restored log, or two damaged pages in its last record, are harmless only within limits.
+- A rebuild from history executes every block of the chain on one core.
+- Without a writable `/dev/shm`, each start syncs the whole file system of `data_directory`.
+- A clock more than half an epoch ahead or behind makes the node count as failed (rule BLOCK-2).

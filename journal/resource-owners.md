@@ -29,3 +29,28 @@ The rejected options were reasoned about and not built.
 `shardnote-bench flood --seconds 3 --request-count 200000 --epoch-ms 1000`, one run on 32 cores at a load average of 85. Honest
 proofs were simulated, and nodes verified all proofs. Of 287,528 invalid proofs on 2,560 connections, the ten nodes verified 2,272.
 All 720 honest payments settled within 674 ms, and none was refused. The review's figures above come from another workload.
+
+## Details as of release 0.4.0
+
+### Quotas
+
+Each request counts against one owner, and no owner can take another's requests, bytes or reads.
+
+| Owner | Requests | Quota |
+|---|---|---|
+| Each operator | Those with a valid session | 100,000 requests/s, 16,384 in progress, and an equal part of a second `max_buffered_bytes`, at least 8 MiB |
+| Probes, for each address | `/health`, `/serving`, `/ready`, `/metrics`, `GetStatus`, `GetHealth`, `GetChallenge`, TLS handshakes | 200 requests/s, or a twentieth of `client_requests_per_second` if that is more |
+| Unauthenticated clients of a gateway, for each address | All others | [`[limits]`](gateway.md#limits) |
+| All unauthenticated clients of a node together | All others | 100,000 requests/s, 16,384 in progress, 1,024 connections and 64 MiB |
+
+A request of a gateway's own operator may name another client in `shardnote-relayed-client`, and then counts against that client. The
+roles use it, and the service `Ingest`, among themselves.
+
+### Connections
+
+A process raises its soft limit of open files to the hard one. It reserves 512 descriptors on a node, and on a gateway 256 plus
+one for each server of the network. API connections leave half of the rest free, up to 2,048, and are at most `max_connections`.
+
+A full server still accepts each connection, and closes another of the IPv4 address or IPv6 /48 that holds the most, an old idle
+one first. Connections that an operator has used are exempt, up to an equal part of half the capacity. A connection without a request
+is closed after 10 s.

@@ -66,3 +66,60 @@ A shard's state digest depends on its entries, so it stays. That digest and the 
 - A segment's byte limit counted the decoded bodies, so a wallet's read of 64-shard epochs decoded each pack about 10 times, at 300 µs
   a block. fa7583c serves a pack in one segment and decodes it by columns; its message gives 60 µs for both together.
 - Consensus could serve a pruned block to a peer, whose decoder refuses one and who would then block the sender (b427120).
+
+## Details as of release 0.4.0
+
+### Pruning
+
+Zones copy the outputs and certificates of their shards, the root copies zone headers, and each shard copies the root's certificates.
+A pruned range drops these copies, and keeps one certificate for each frame.
+
+| Block | After pruning |
+|---|---|
+| Shard block with a transaction | Whole |
+| Other shard block | The header, and the digest of its mint |
+| Zone block | The header, which lists its batches and the shard statuses |
+| Root block | The header, the decisions and the root's state |
+| With a key change or an invalid certificate inside, or dated in the future | Whole |
+
+A range is pruned once all of these hold (rule PRUNE-2):
+
+1. Its last block is 176,400 epochs (2 days and 1 hour) old, both by the local clock and by the newest block's timestamp.
+2. The root has run for that long since, by the active time in its seals. One seal adds at most 2 epochs to it, so no clock step and no
+   timestamp can shorten this.
+3. On a zone, each shard with a batch in the range has minted for that long since. So a zone keeps the outputs of a shard that is cut off.
+4. At least 256 later blocks exist.
+
+Wallets read the same bytes afterwards: a gateway takes the outputs of a pruned epoch from the shards' blocks.
+audit.md describes what a pruned block still proves. A node that is behind the pruned heights of its peers
+installs a snapshot.
+
+### Pruned blocks
+
+Every block stays whole for the retention period of 172,800 epochs (2 days). After 3,600 more, a margin for slow clocks, archives
+drop the reports and the mint from each block that has no transaction.
+The audit still executes such a block and checks its whole header, and it computes each accept mask and the receipt tree again. It
+compares each batch, status and seal that the block adopted with the cited chain's own block, which takes the place of the dropped
+certificate (rules PRUNE-1 to PRUNE-3). `pruned_block_count` in `chains` counts these blocks.
+
+A pruned block cannot hide a payment or any other change of state. It can hide a fault that changed no state:
+
+| Fault in a block | Found after the block is pruned |
+|---|---|
+| A wrong balance total, tree, anchor, seal, status, accept mask or state digest | Yes |
+| A skipped or repeated batch | Yes |
+| A batch, status or seal that the cited chain never had | Yes, if that chain is audited too |
+| An invalid certificate of a header that is final anyway | If the source is honest, because honest archives keep that block whole |
+| A report or mint that differs from what the block adopted, or that cites a forked header with the same batch, status or seal | No |
+
+Nodes, gateways and the audit refuse a pruned block that is younger than the retention period by their own clock, and try another
+source. `--until-ms` does not change that clock. So no source can strip a certificate from recent history, and an audit checks every
+byte of the last 2 days. It accepts an older block in either form.
+
+For audits more than 2 days apart, run a gateway with `keep_whole_blocks = true` (gateway.md) and pass it with
+`--gateway`. It prunes nothing and refuses a pruned block of any age. `pruned_block_count` is 0 if the audit saw every byte.
+
+- Such a gateway cannot fetch heights that all nodes have pruned. They stay a gap, it does not become ready, and the log has
+  `the block at height=N is pruned, and keep_whole_blocks=true`. So start it within 2 days of the genesis, and never stop it for longer.
+- On an older network, or after a longer stop, let it catch up without the setting and then turn the setting on. The blocks that
+  were pruned by then stay pruned, and all later ones stay whole.

@@ -43,3 +43,21 @@ The derived worst case of a transfer grew by that round trip, from 2,910 to 2,93
 
 **Wrong guesses.** The test of faulty senders first assumed that a node's provider is the root node of its own index. The first seal after
 a start is always pulled, so the provider is whichever answered first. It also assumed 12 ms for a round trip; switches of tasks make it 22.
+
+## Details as of release 0.4.0
+
+A wallet needs the leaves of the seal that its shard has minted, and only the root's blocks hold them. So zone nodes keep those blocks
+(RELAY-1) and serve them through `GetFrame`. While the root is down, gateways fetch them there, and wallets sync and pay within their shard.
+
+1. One root node pushes each proposal to a zone node before its finalize vote. The block thus usually arrives before its seal.
+2. If a seal arrives without its block, the zone node asks each sender of that seal, and subscribes to the first that answers.
+3. It relays the seal once it has the newest 32 blocks, and writes and syncs them meanwhile.
+4. It relays a seal without them once another one is an epoch newer. A link that is too slow for whole blocks then delays settlement by 1
+   to 2 epochs instead of stopping it, and `delivery_seals_without_blocks_total` rises.
+5. After downtime it fetches the missing ones of the newest 4,096 blocks, up to 32 with each seal.
+
+The blocks are in `root-blocks/` of the data directory: the newest 172,800, and at most 4 GiB plus one range of 1,024 blocks. A node whose
+disk cannot take them logs a warning and still relays seals. The directory of a stopped node may be deleted.
+
+At the peak the root's blocks need about 0.4 MB/s (derived) from one root node to each zone node. Wallets still wait for the root if no
+gateway and no reachable zone node has a minted block.

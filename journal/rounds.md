@@ -34,3 +34,23 @@ than a shard waits, so that an overdue batch is mixed with a batch of every othe
   It would raise the derived bound against Byzantine leaders from 2,930 to 3,090 ms, so it needs 90 ms from another part of that bound.
 - **Wrong guess.** A longer idle window seemed necessary, since a zone's leader waits for about a round. It gained nothing measurable.
 - Stable leaders were not built.
+
+## Details as of release 0.4.0
+
+| Chain | Due |
+|---|---|
+| Shard, with a mint | At once |
+| Shard, with transactions | 60 ms after the parent. During rounds, fewer than 128 wait up to 180 ms for the next mint |
+| Zone, with batches | Once all its shards have reported one, or 25 ms after the first |
+| Root, with 2,048 transfers | Once all zones have reported batches, 20 ms after half have, or 185 ms after the first |
+| Any chain, if an earlier block was notarized but its finalization has not come | 60 ms after the parent |
+| Root, with fewer transfers | 500 ms after the oldest batch and 185 ms after the first one arrived, but at most 1,500 ms after the oldest |
+| Zone, with only new shard statuses | 500 ms after the parent |
+| Root, otherwise | 1,000 ms after the parent, or after a status that a seal left out |
+| Shard, with nothing | 1,100 ms after the parent |
+| Zone, with nothing | 4,000 ms after the parent |
+
+At the peak the tiers work in *rounds*, in which a shard makes about one block for each seal. Rounds start when two seals are at most
+140 ms apart, which takes about 15,000 transfers/s, and end when 300 ms pass without a seal.
+
+The leader changes with every view. A leader with nothing due gives up its view after 160 ms.

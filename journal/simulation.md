@@ -92,3 +92,80 @@ arithmetic and pairings about 20%, copying and allocation about 15%. The new fau
 a run now share the verdicts of valid signatures and proofs, keyed by all their inputs, which gives 14.7 (seeds 0 to 23, at load averages
 of 110 to 180 before and 60 to 115 after, so part of the gain is the load). Each node still decides what to verify, and verifies every
 invalid input itself. What remains is flat: allocation and copying 18%, the runtime 9%, Curve25519 9%, Poseidon 6% and BLAKE3 6%.
+
+## Details as of release 0.4.0
+
+### A run
+
+The network has 2 shards, 1 or 2 zones and the root. After funding, members make 3 transfers/s for `--seconds`, 40% of them across
+shards, mixed with double spends and forged proofs. Then all faults end, and the run goes on until everything has settled. Finally every
+node scrubs its history.
+
+| Fault | Variants |
+|---|---|
+| Links, always | 1 to 10 ms with reordering; 1% duplicates |
+| Lossy links of a committee | Up to 30% loss, 20% duplicates and 400 ms of extra delay in each direction |
+| Partition | 1 to 10 nodes of a committee cut off from all others, in one or both directions |
+| Power loss | 1 to 10 nodes, chosen at random or from the current leader; unsynced writes are lost |
+| The disk after a power loss | Intact; the data directory, the log or both lost; or the data directory rolled back, alone or with the log. At most 3 nodes of a committee are Byzantine or lose their data in this way at a time |
+| Recent rollback | The machines of up to 3 next leaders lose their last votes in a power loss of the committee, so no peer remembers those. In two thirds of these faults the chain is stalled in between |
+| Lost quorum of logs | In a quarter of the seeds, 4 to 6 nodes of a committee lose their logs, and some their data. Its operators recover it while the other faults go on. Half of their proposals omit the notarized blocks, and half of the recoveries have a power loss. A second recovery may follow, of any chain |
+| Slow seat | While 3 nodes are down or cut off, a fourth is paused for 100 of every 200 ms, or 180 of 210. It counts as healthy |
+| Unreadable history | Every read fails on 1 to 10 nodes, which in half of these faults also start in that state |
+| Damaged log or state | After a power loss of 1 to 10 nodes: one sector of each log, or a lost or changed entry of each state |
+| Damaged history | Flipped bits in every file of all 10 running nodes, and a destroyed sector in every file of up to 9 |
+| Rolling wipe | All 10 nodes, each once the previous one is ready |
+| Failed write or sync | The log, the store or the history of 1 to 10 nodes. Half of these faults end with a power loss |
+| Slow disk | 20 to 400 ms for a sync of the log, and a quarter of that for other blocking work, on 1 to 10 nodes |
+| High latency | A round trip of 100 ms to 2 s for 1 to 10 nodes |
+| Capped links | 1 to 10 nodes send 32 to 500 kB/s |
+| Clock step | 0.7 s to a year, ahead or behind, on 1 to 10 nodes or on the whole network. The nodes must ignore it, so they do not count as failed |
+| Wrong clock at boot | The same errors on 1 to 10 nodes. Up to 3 nodes that are a year wrong are corrected while they run, and others with a reboot |
+| Key change | One for each committee, by a rolling restart of 4 to 9 other nodes. The old node stops or keeps running. Other committees keep their network files |
+| Full disk | 1 to 10 nodes |
+| Byzantine leader | Two valid blocks; a withheld block; a timestamp in the future; an invalid proof; a replayed transaction, mint or batch. Its allies vote for all of them |
+| Byzantine peer | Withholds, corrupts and replays messages on every channel. It is never disconnected |
+| Byzantine peer in delivery | Padded, reordered and truncated reports; reports signed with a replaced key; false announcements and cursors |
+| Byzantine peer in recovery | False or slow statuses, testimonies and statements; false citations; slow, padded or wrong blocks; slow or wrong snapshots; false announcements of key changes |
+
+A fault lasts from 10 ms to 1.5 times `refund_timeout`. Half of the seeds have up to 3 Byzantine nodes in each committee.
+Independently, half schedule at most 3 faulty nodes in a committee at a time, so that the settlement time is promised nearly
+throughout. Restored and lost logs, recent rollbacks and unreadable histories occur in every second group of 12 seeds, from seed 12.
+Slow seats and recoveries occur in every second group of 24, from seed 24.
+In every second group of 48, from seed 48, one or two configurations each add a shard, to an old or a new zone. Old nodes keep
+the original network file. Each new shard must become active; it has no members, and up to 3 of its nodes never start.
+Gateways, wallets, connections, DNS, pruning and the files of the store are not simulated. Chains stay short, so
+padding does not reach its size limit and a snapshot has one part.
+
+### Checks
+
+- Everything that the history checker checks: certificates, no lost or replaced block, the supply, double spends, one spender for
+  each note, one mint or refund for each receipt, and settlement within 3 epochs while the committees involved are healthy. A
+  committee is unhealthy while more than 3 nodes are Byzantine or have not recovered from an injected fault, and for 2 s afterwards.
+- `liveness`: a healthy chain finalizes a block every 10 epochs. `health`: what each node reports, 4 times a second, agrees with its progress.
+- On the wire, no correct node signs two conflicting votes, or votes to finalize a block that the adversary made invalid. The only
+  exception is the nullify vote that rule START-2 allows in a view whose finalize vote the restored log lacks; its peers may then block the node.
+- No correct node blocks another correct node.
+- A node votes again within 15 s of its committee's last fault.
+- Within 30 s of the last fault every transfer has its outcome, and then every correct node serves every block with a valid
+  certificate, and has a state that matches its head.
+
+### Results
+
+With the draws of rollbacks, 51 seeds have run with `--seconds 30`, at about 24 CPU-seconds each. None has a
+violation. The figures below predate block version 4.
+
+At 2678d7b, 987 of the seeds 0 to 999 ran with `--seconds 30`, and 985 had no violation. The other two, 893 and 990, pass since e17848f.
+
+Seeds 0 to 799 hold 70,843 settled and 907 refunded transfers, 733 key changes and 545 rolling wipes, but only 2 wrong snapshots. The
+deadline applied to 48,041 transfers; the slowest took 2,317 ms. A seed takes about 15 CPU-seconds on a busy AMD EPYC.
+
+`--slow-seats` replaces the random faults with 3 stopped nodes and a slow one in every committee.
+
+Two options replace the random faults with three consecutive nodes in every committee that delay as much as they can. Each row is
+seeds 0 to 19 at 2678d7b, with 1,800 transfers and no violation. timing.md derives the worst case.
+
+| Option | The three nodes | Slowest transfer |
+|---|---|---|
+| `--stalling-leaders` | Send each block to only three others, and withhold their nullify votes | 1,794 ms |
+| `--censoring-leaders` | Withhold all they can, and propose late, empty or partly withheld blocks | 1,750 ms |

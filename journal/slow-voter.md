@@ -48,3 +48,32 @@ Each row is one run. The notices and the size limit were not measured apart.
 - The notices seemed to replace the count of votes in rule TIME-1; see [one-slow-disk](bugs/consensus.md#one-slow-disk-halted-a-chain-of-7-nodes).
 - Three tests injected their faults while the committee was still in the barred views of its start, and passed by the phase of a 50 ms poll.
   One more channel shifted that phase. They now wait for blocks first.
+
+## Details as of release 0.4.0
+
+### Ending a view
+
+A vote to nullify a view is final: its signer can no longer finalize that view's block. So a timeout alone causes no vote.
+
+| Rule | The node | Reason |
+|---|---|---|
+| TIME-5 | Sends an unsigned *timeout notice* 10 ms before its timeout, and repeats it every 300 ms. It votes to nullify once 7 members, itself included, have sent a notice or such a vote | A nullification needs 7 members anyway. If one of them is still working on the block, the others wait for it |
+| TIME-6 | Runs its timer in three steps. A step does not count if one sync of the log outlasts it, and counts a third if it ends late by half its length | A paused node, or one with a slow disk, must not time out because of its own delay |
+| LOG-7 | After 32 blocks without a finalization, neither proposes nor times out in the view after a block that it has voted to finalize. It repeats that vote every epoch, until any member sends a notice | Each further block would grow the log. A member that cannot finalize the block sends the notice |
+
+With 3 members down, a chain therefore runs at the pace of its slowest voter, and no live leader's block is discarded. Faulty members gain
+nothing by silence, because the 7 correct ones send their notices at the usual time. By sending notices without votes, they can end a view
+for which 4 correct members have timed out; rules TIME-1 and TIME-2 then raise the timeouts.
+slow_seat_outage.py checks this on real processes.
+
+### Proposals
+
+A leader checks its block with the same functions as its voters. If the waiting entries fail, it leaves them out. After failed views,
+proposals change, so that no entry can stop a chain:
+
+| When | The proposal |
+|---|---|
+| Always (rule TIME-7) | A shard or zone block has at most the entries that take three quarters of the view timeout, counted up to 310 ms, and that limit is at least 384 KiB. The rate is the fourth highest at which the leader has received and verified the other leaders' latest blocks. It omits the wait for votes, so a slow voter shrinks no block. The first entry may be larger |
+| Views of more than 3 leaders have expired since the last finalization | The limit halves for each further leader, down to 96 KiB, also on the root |
+| Each 10 views since the parent | A zone or the root starts with another child's report |
+| After 20 views | Every third leader proposes an empty block |

@@ -58,3 +58,40 @@ a warm page cache and twice with its files evicted. The build had optimization l
 
 The time still depends on the size, by 2 to 5 ms for a million nullifiers instead of 2 s. Of the time to the next block, 2 s are the wait
 of rule START-1 for the 3 nodes that are down. The store's journal was nearly empty; a full one of 64 MiB was not measured.
+
+## Details as of release 0.4.0
+
+The store is an LSM tree on fjall. Each nullifier takes 38 bytes of disk and 2.1 bytes of memory, because all filters and indexes
+of the state stay in memory.
+
+A start does not read the state. These checks keep a node from voting on a damaged one (rule STATE-1):
+
+| Check | When | Finds |
+|---|---|---|
+| The *label*, a digest of the head that is written with each block | Each start | A table or a journal that is lost, old, or from another store or a diverged copy, and any write by another program. The node then hashes all entries before it votes |
+| The checksum of each file of the state | Once for a new file, and at a start if the file's inode, size or change time differs from the list `verified_files` | A modified, replaced or restored file |
+| The checksum of each block, filter and index | Each read | Damage by the device |
+| The *scrub*, a hash of all entries at 2,560 entries/s | After each start, and then weekly, while the node votes | Damage under valid checksums, such as a flipped bit in memory during a compaction |
+
+The first start after an upgrade from 0.3.0 hashes the whole state, and the first after a copy of the data directory reads all of its files.
+
+The thread `store:compact` merges the state's files of 16 MiB into the next level. It logs `compacted the state` with the rewritten
+files of each level; the last is the bottom. It works for 0.5 ms and then pauses for 8 ms, which is 6% of a core. While no core is idle the
+pauses grow, until it has 2%. Compaction shortens its pauses when it falls behind the writes. A store that 0.1.0 created keeps its smaller filters, and part of its
+compactions run without pauses; a rejoin with an empty `data_directory` replaces it.
+
+After each sync the store appends a marker to its journal, which holds the secret of the file `sync_token`. A start truncates the
+journal at an invalid batch only if an unwritten sector explains it, and neither a later marker nor a flushed file shows that it was
+synced. The journal of a corrupt store stays unchanged, so every start gives the same verdict.
+
+| Damage | Effect |
+|---|---|
+| A power loss tears a batch that was not yet synced | The next start drops that batch and the later ones, and logs `truncating the journal at a torn batch` |
+| A damaged filter, index, manifest or synced batch, or a missing file of the state | The start finds the store corrupt |
+| A damaged data block | The read that needs it fails, or the scrub does. A lookup never reports its keys as absent |
+| Files of different times or stores, or a deleted journal | Each block replaces a hidden random key in the state table, so a lost or foreign block leaves a key that the label does not name. The state's hash then shows whether entries are wrong |
+| A damaged synced batch with no marker left after it | The store starts at an earlier height, and the node catches up |
+
+No marker is left if the damage extends to the end of the journal, and a power loss can drop the marker of the newest synced batch.
+A store that 0.1.0 wrote last has neither markers nor a token. At its first start a batch that fails its checksum is always corrupt,
+but a zeroed start of a batch counts as torn.

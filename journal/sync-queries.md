@@ -34,3 +34,32 @@ Single runs on a heavily loaded AMD EPYC machine with GFNI, in memory and withou
 
 The [kernel](table-kernel.md#the-second-round) changed at the same time, and is 1.26 times as fast at 256 sums. The other changes were not measured apart.
 A query that is alone costs 0.77 to 2.2 core-s, so these costs hold only on a busy process. AVX2 was not measured end to end.
+
+## Details as of release 0.4.0
+
+### Query shapes
+
+A *selection* has one bit for each row. A *plain* query has one selection for each row that it reads, up to 64. A *batch* query
+divides the rows into 256 stripes by the roots of their tables, and each selection picks at most one row in each stripe. Operators
+sum each stripe separately and return fixed XOR combinations of the sums, which the wallet solves.
+
+| Rows that a batch query reads | 16 | 32 | 128 | 512 |
+|---|---|---|---|---|
+| Selections | 2 | 4 | 4 | 10 |
+| Size of the answer, in rows | 19 | 35 | 131 | 515 |
+| Reads with a second query, because a stripe has more rows than selections | 0.8% | 0.004% | 4% | 0.2% |
+
+The wallet takes the smallest shape for the number of its rows, and beyond that several of the largest. It tests the stripes with random rows
+added up to the capacity, so a second query shows nothing. A query covers a *span* of at
+most 2^20 rows, and every span of a manifest gets the same queries. A span that is no larger than the answer is sent whole.
+
+| Party | Learns from a call |
+|---|---|
+| Entry gateway | The IP address, the home shard, the scope with its cursor, and the table and shape |
+| Peer | The entry gateway, the scope, the table and the shape. For payer records, also the home shard |
+
+### Passes
+
+A *pass* reads the rows of a span once, for up to 256 queries. The stripes do not depend on the manifest, so wallets with different cursors and
+windows share a pass if their spans have similar sizes. While a pass runs, further queries of its rows wait for the next one, unless they
+are 256. So an idle process answers at once, and a busy one forms large batches. A process queues at most 4,096 queries.

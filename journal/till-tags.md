@@ -38,3 +38,14 @@ A till that reads by tags sees no nullifier, so the retiring transaction tags on
   order ids were already unsafe, because the first may issue an id just before the other's is paid.
 
 The traffic of a till was not measured on a running network.
+
+## Details as of release 0.4.0
+
+A till reads like a light wallet that has no head and no standing request (rule TILL-6). Its addresses are those of a
+scan wallet, so the shop finds its sales by scanning.
+
+| Tag key of | The till looks up |
+|---|---|
+| An invoice that expires within 10 minutes | For each hour of expiry in which an unread payment is possible: all indexes up to 32 after the highest one that was paid. That is one or two hours in a running till, and 25 for each day that it has missed |
+| A longer invoice | The two series of a light wallet's invoices |
+| Its retirement | One key, under which the shop tags an output of the retiring transaction |

@@ -85,3 +85,93 @@ would have needed a task that polls every name. Replacing its `Resolver` keeps l
 
 Unauthenticated connections have no owner, so the newest evicts the oldest. That defeats idle connections. It does not defeat a sender that opens
 128 connections within one round trip at both ends of a link.
+
+## Details as of release 0.4.0
+
+### Timeouts and backoff
+
+Each timeout is a base plus a multiple of the node's *backoff* B, which is 0 on a healthy network and at most 8 s.
+
+| Timeout | Value |
+|---|---|
+| A view, once a block is due (the *view timeout*) | Twice an honest view, and at least 100 ms + 2 B |
+| A view in which nothing is due | 310 ms + 4 B |
+| The silence, while a quorum is not silent, after which a leader is skipped without a wait | 340 ms + 4 B, and at most the next value |
+| The silence after which a leader counts as failed | 1,250 ms + 4 times the part of B from TIME-1 |
+| A view whose leader has failed or answers no poll, or in which 4 members answer none or have voted to end it (rule TIME-4) | 350 to 700 ms |
+| A view from which a start bound bars its leader, or so many members that no quorum is left (rule TIME-4) | One message delay |
+| A request for a certificate | 250 ms + 2 B |
+| A request for a whole block | 750 ms + 4 B |
+| A request for a run of blocks or a part of a snapshot | 2,000 ms + 8 B |
+| A pull of a child chain's reports | 200 ms + 2 B |
+
+The delays of gossip grow in the same way. B is the sum of two parts:
+
+| Rule | Raises B | Lowers it |
+|---|---|---|
+| TIME-1 | A node polls its committee every second. An *exchange* with a peer is their round trip plus two disk syncs, each the median of the last three. This part is the sixth shortest exchange, less 50 ms. A peer that has not answered for 3 s is left out, and so is one that has not voted in a current view for 3 s while six others have | The next poll |
+| TIME-2 | An *honest view* is the fourth longest of the ten leaders' latest views. When views of four leaders expire without a finalization, the view timeout becomes 310 ms, and each further expiry adds half. This part is half of what exceeds 310 ms and TIME-1 does not explain | A finalization, and seven fast views |
+
+Three faulty nodes can raise neither part while the other seven are fast. Block sizes and the age limits of
+admission follow only TIME-1, so that slow views under overload do not loosen them.
+
+These are the times from a submission until its shard has the root's decision, in one run with simulated time and real proofs
+(`cargo test --release --workspace --test services slow_network -- --show-output`):
+
+| Round trip | Settlement | With 3 dead nodes in each committee | A restarted node votes after | Settlement 10 s after the end |
+|---|---|---|---|---|
+| 10 ms | 0.6 s | | | |
+| 500 ms | 5.2 s | 6.8 s | 2.1 s | 0.6 s |
+| 2 s | 19.5 s | 42.1 s | 8.4 s | 0.6 s |
+
+The promise of 3 epochs does not hold on such links. Wallets refuse a cross-shard payment unless it has `--allow-delay` (rule
+WALLET-3), and the root refunds it once the delay exceeds 10 epochs (rules MASK-1 and MASK-2).
+
+The metrics `backoff_ms`, `view_timeout_ms`, `view_duration_seconds`, `overdue_views` (timed out on this node) and `expired_views`
+(timed out on a quorum) show the current state.
+
+### Clocks
+
+A voter accepts a timestamp from 2,000 ms + 2 B behind its clock to 500 ms ahead. It delays its vote, by at most 120 ms, until the
+timestamp is at most 100 ms ahead. A node whose clock is more than 500 ms wrong counts as failed.
+
+Two tolerated clocks can differ by 1,000 ms, so status polls carry the time. If four peers are ahead by at most that, one of them is correct,
+and the voter adds the fourth highest lead to the 100 ms. It accepts that much too (rule TIME-8).
+
+A node's clock is the machine's uptime, suspensions included, plus the boot time. It follows a time daemon's gradual corrections, but
+not every step of the system clock (rule TIME-3). The file `data_directory/clock` keeps the boot time until the next reboot, so a
+restart during a step changes nothing.
+
+| The system clock steps | The node follows it |
+|---|---|
+| By at most 100 ms | At once |
+| Towards the newest block's timestamp: forward by over 500 ms, or back by over 10 minutes | At once. This covers a node that booted with a wrong clock, and a paused virtual machine |
+| Otherwise | Once the step has lasted 30 s plus its size, or 10 minutes if that is shorter. It logs a warning when it starts to ignore the step |
+
+A node that follows a step back of more than an epoch restarts within its process. To make a node take the system time at once, stop
+it, delete the file and start it.
+
+### A timestamp in the future
+
+A wrong time reaches a chain only if most of its machines boot with it, or keep it for longer than the times above. Correct the clocks; nothing else is needed.
+
+| The newest block is ahead by | The chain |
+|---|---|
+| Less than 4 s | Waits for that time |
+| 4 s or more | Makes a *correction*: a block with the current time (rule BLOCK-2) |
+
+A voter allows a correction a lag of only 2,000 ms, so no leader can force one. A correction expires every earlier anchor, so a payment that was not yet saved fails and can be sent again.
+No saved transfer is lost. A correction does not move ledger time.
+The blocks before it keep their wrong dates. While the root's clock is more than 10 s ahead of a shard's, the root refunds that shard's
+cross-shard transfers.
+
+### Connections
+
+| Condition | The node |
+|---|---|
+| A connection is silent for 5 s, or moves less than 64 KiB of a message in that time | Closes it and dials again. A dial with its handshake may take 20 s |
+| A dial fails | Pauses for a random time of at most 2 s, because it refuses the peer's own connection while it dials |
+| Two peers dial and refuse each other | If its seat is the later one, pauses three times as long as the dial took, and at most 10 s |
+| 128 inbound connections have not authenticated yet | Closes the oldest for each new one |
+| A name server does not answer | Keeps dialing the peer's last address, and accepts its connection. Each host name has at most one lookup, on a thread of its own |
+| A peer's address in the network file is malformed | Logs an error, does not dial that peer, and accepts its connection |

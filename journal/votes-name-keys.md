@@ -66,3 +66,24 @@ approved changes, so the higher limit gives a faulty one nothing.
 - Until 4 correct members have switched, the old key, 3 faulty members and 3 correct ones can still form a certificate. The old key is a fourth fault then.
 - Replacing 4 seats at once loses 4 logs, so the chain halts. No block becomes invalid.
 - A gateway or wallet that release 0.3.0 has already misled about an abandoned change still needs the current network file.
+
+## Details as of release 0.4.0
+
+The steps are the same on a halted chain: the change takes effect once 7 nodes run, and the new one counts among them. Like every node
+with an empty disk, the new one votes only after 7 others have finalized a block. So a chain halts while more than 3 seats are
+down or wait for a new node, and needs a recovery if 4 have lost their logs or keys.
+
+Only the committee itself needs the new network file. The others learn the change and store it (rules SEAT-4 to SEAT-8):
+
+| Who | Learns it from | Then |
+|---|---|---|
+| Other nodes, also a wiped one or a member that has missed the change | The announcements of their neighbors and of their own committee, every epoch. After 10 epochs without a seal, also a gateway's newest block of the parent chain | Disconnect the old key, and accept the new node from any address. The first block that cites a block under the change records it |
+| Gateways, wallets, the audit | The server of the first certificate under the change | Refuse the old key in every later block. Earlier blocks stay valid |
+
+Limits:
+
+- A new address is not announced. Two nodes that have both moved need a current network file to find each other, and a gateway
+  counts a moved node as failed until it restarts with one.
+- A stolen key counts as one of the 3 faulty members until the change is in effect on 4 correct nodes.
+- A verifier that has not seen a change still accepts the replaced key; see operations.md.
+- A committee has at most 16,384 changes, and at most 2,048 in a row without a cited block.

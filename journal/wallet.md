@@ -64,3 +64,32 @@ readable payer ciphertext is not enough: a holder of the viewing key could write
 Sweeping first and then paying with the 2x2 shape costs two fees, two proofs and two blocks, and shows a sweep just before the
 payment. Paying directly with the 8x2 shape costs one of each and shows the same shape, so the wallet does that, and sweeps only
 beyond 8 notes, or beyond 2 for several payees.
+
+## Details as of release 0.4.0
+
+Each sync asks up to 4 gateways how far they are and downloads from the most advanced one. If the result is more than 3 epochs
+old, or they all fail, it asks every gateway.
+
+| A gateway that | Has this effect |
+|---|---|
+| omits, alters or reorders data, or forges a certificate | The check fails, and the wallet continues on another gateway. |
+| serves old state | A newer gateway wins. The wallet never moves backwards. After 5 epochs without a new block it reconnects, so that a load balancer can choose another machine. |
+| serves a certified history that differs from the stored one | The wallet continues on another gateway. If a recovery record or a fence shows that the stored history is the abandoned one, the directory answers only `history_conflict` from then on. `backup` and `viewing-key` still work. |
+| drops or rejects a transaction | The payment stays pending and is resubmitted each epoch, through the gateways in turn. |
+| does not answer | It costs a quarter of an epoch, then is skipped for 10 epochs. In the middle of a download it costs 3 to 5 epochs. |
+| is slow | The wallet completes the segment if at least 4 kB/s arrive, and then tries the next gateway. It stays with the last one, so a slow link makes progress. |
+
+If the sync of `balance`, `history` or `requests` fails because of the gateways, it still prints what the wallet has stored, with `stale` and
+`error`, and exits with 1. `send` says whether the payment is stored, with its `id` and `status`, or was not submitted.
+
+A sync that gets no fence within about 8 epochs warns that the wallet is `stale`, and the balance is that of the reported `height`.
+The gateway list is reread from the network file given to `create`, as
+long as that has the same genesis. Proving keys come from `parameters/` beside that file, or are downloaded once; either way they
+must match the genesis. A download continues after a lost connection, from another gateway and in the next command. While it advances,
+only an explicit `--timeout` ends it, with `key_download_timeout`. At 4 kB/s the key of a payment takes 47 minutes. A payment that
+waits for a key releases its notes after 5 epochs, so other payments proceed. The download has its own connection, and uses short
+chunks while the wallet makes other calls.
+
+For its first 5 epochs the wait for settlement is the same for every destination: it lasts until all healthy shards have minted the payment's epoch, or
+5 epochs (10 for a light wallet). A same-shard `send` therefore returns about 2 epochs after the payee can spend; use `--wait saved` where that matters.
+privacy.md lists what gateways can still infer.

@@ -86,3 +86,19 @@ for 14% of the time cannot catch up on several cores. On real processes, such a 
 - A member first asked the next one after every answer. If only the leader had a backlog, each MiB cost a whole round of timeouts, and 200 batches
   stalled at 32. It now stays with a member whose answers are full, and skips unreachable ones.
 - The first model of zone signatures was unsafe beside recovery records. [zone-signatures.md](zone-signatures.md) has the rules that it lacked.
+
+## Details as of release 0.4.0
+
+A zone's consensus orders *detached* blocks: about 1 kB for each reported shard block, however many transfers it has (REPORT-3). So a slow
+view costs latency, and the next block carries the backlog.
+
+1. When a report arrives, the node checks the digest, the count and the tree root of its outputs, and keeps them in its *batch store*.
+2. The store syncs them to a journal beside the key once 256 KiB wait or a block cites them. A finalize vote waits for that sync, and a
+   notarize vote does not (REPORT-5). While the journal cannot be written, the node logs an error and certifies no new batch.
+3. If a valid block cites a batch that has not arrived after 10 ms, the node asks the leader, and then each reachable member in turn. It asks
+   the next one after an answer of less than 1 MiB, or after 40 ms that double with each timeout, up to 1,280 ms. A member answers from its store or its history.
+4. The history stores each final block with its outputs *attached*. Gateways, the audit, backfill and pruning see only that form.
+5. The store drops the outputs once the history has synced their block.
+
+A block cites at most 6 MiB, which is about 9,500 payments. After each 10 views without a block, a leader cites a quarter as much, down to
+96 KiB, because its voters may be waiting on slow links.
