@@ -166,3 +166,19 @@ target/release/shardnote-bench parents --rate 15300 --seconds 10 --site-outage -
 
 `--site-outage` runs 7 nodes of each committee, and `--pause-ms` stops one of the measured tier's repeatedly. `certified` and `sealed` are the
 times from a mock's block until a client has verified the zone's and the root's block. A batch that is not sealed 3 s after the load is infinite.
+
+### Several generators
+
+`--rate` is that of the whole network. Part i pays from the shards that equal i modulo `--parts`. With as many shard gateways as
+parts, and gateway i beside generator i, no machine of the load receives the transactions of another part:
+
+| Process | Receives |
+|---|---|
+| Shard gateway | The blocks of the root and of its shards |
+| Generator | The root's blocks, the compact blocks of its shards, and the headers of all other shards |
+| `gateway`, and the wallets of part 0 | Everything. Without a `gateway` line there are no wallets |
+
+With `--member-rate`, all generators make equally many member payments, as far as their shards have that many transfers.
+
+Each latency is measured on one generator's clock. A receipt for another part's shard is checked and timed, but not spent again;
+nodes cannot tell the difference. Runs can follow each other on one network: each is checked from a certified checkpoint.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Measures the throughput of `wallet serve` on a running devnet. See docs/wallet.md.
+"""Measures the throughput of `wallet serve` on a running devnet.
 
 Concurrent clients create invoices at a shop's server and pay some of them through a payer's
 server on the same shard. The result is one JSON object. A failed request, an unsettled payment or

@@ -33,7 +33,7 @@ impl MetricsSnapshot {
         Self(join_all(nodes).await.into_iter().flatten().collect())
     }
 
-    /// Describes what has happened since `earlier`. `docs/benchmarks.md` lists the keys.
+    /// Describes what has happened since `earlier`. This is `tiers` in the report.
     pub fn describe_since(&self, earlier: &Self) -> Value {
         let mut tiers = BTreeMap::<_, (usize, Samples)>::new();
         for (node, samples) in &self.0 {

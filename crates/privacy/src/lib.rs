@@ -1,7 +1,7 @@
 //! `shardnote-bench privacy`: a search for private values, a comparison of paid and unpaid waits,
 //! a linkage classifier, and linkage by connection times.
 //!
-//! `docs/privacy.md` has the results.
+//! `journal/privacy-test.md` has the results.
 
 mod classifier;
 mod commands;

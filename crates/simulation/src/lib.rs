@@ -1,7 +1,7 @@
 //! A deterministic simulation of the production nodes of all three tiers under faults.
 //!
 //! Everything in a run follows from its seed. Notes, ciphertexts, signatures and the verifier are
-//! real; proofs are simulated. `docs/simulation.md` lists the faults and the checks.
+//! real; proofs are simulated. `docs/simulation.md` describes a run and its checks.
 
 mod adversary;
 mod censor;

@@ -1,4 +1,4 @@
-//! The Prometheus metrics. `docs/monitoring.md` lists them.
+//! The Prometheus metrics. `docs/monitoring.md` lists the alerts on them.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
