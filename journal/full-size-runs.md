@@ -111,3 +111,17 @@ first site was cut off from 44 to 104, lost power at 129, and restarted at 141. 
    at 28 µs for a query.
 
 Two commits are kept without their changes: 1f7d326 measures waits beside a saturated sync process, and 67c4352 pays an added shard from the web wallet. Neither has run.
+
+## The collapse of the generators was their own
+
+A gateway that was paused for 3 s and then ran for 80 of every 200 ms, beside 3 paused seats, recovered within one window. So the forwarder was a wrong guess.
+The generator's light wallets computed inline on the runtime that also submits and observes. With 2 shards, 625/s, 45 member payments/s and 2 busy cores for the
+generator, the same signature appeared on one machine. Each column is one run with simulated proofs, on a saturated machine.
+
+| | One runtime | A runtime for the wallets |
+|---|---|---|
+| Submissions that timed out | 52,958 | 0 |
+| Resubmissions | 75,232 | 0 |
+| Transfers never sent, of 15,400 | 7,440 | 20 |
+
+In both runs the starved wallets also made the gateways replay old tables, so part of the second run's `paid` latency may have been the generators' too.

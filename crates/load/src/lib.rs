@@ -443,11 +443,8 @@ impl LoadRun {
         let proving_delay_ms = self.proving_delay_ms;
         self.workload
             .start_traffic(start_ms - self.lead_in_ms - proving_delay_ms);
-        let member_run = OptionFuture::from(
-            self.member_path
-                .take()
-                .map(|path| path.run(start_ms..end_ms)),
-        );
+        let member_path = self.member_path.take();
+        let member_run = OptionFuture::from(member_path.map(|path| path.run(start_ms..end_ms)));
         let member_task = tokio::spawn(member_run);
         let wallets = self.wallets.take().expect("a run starts once");
         let wallet_task = tokio::spawn(wallets.run(self.clock, start_ms, end_ms));
@@ -489,7 +486,7 @@ impl LoadRun {
             }
         }
         Ok(LoadResult {
-            member_path: member_task.await?.unwrap_or_default(),
+            member_path: member_task.await?.transpose()?.unwrap_or_default(),
             // A payroll or a trace may end after `end_ms`.
             measured_period_ms: match self.lead_in_ms {
                 0 => 0..u64::MAX,

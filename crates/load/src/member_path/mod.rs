@@ -60,6 +60,17 @@ pub(crate) struct MemberPath {
     is_first_part: bool,
 }
 
+/// A runtime that a task of another runtime may drop.
+struct BackgroundRuntime(Option<tokio::runtime::Runtime>);
+
+impl Drop for BackgroundRuntime {
+    fn drop(&mut self) {
+        if let Some(runtime) = self.0.take() {
+            runtime.shutdown_background();
+        }
+    }
+}
+
 impl MemberPath {
     /// Creates the wallets for the owned shards of `checker`, and returns the outputs that fund them.
     pub async fn create(
@@ -113,7 +124,18 @@ impl MemberPath {
     }
 
     /// Runs the payments whose Pay is in `period_ms`, and returns after the last wait.
-    pub async fn run(self: Arc<Self>, period_ms: Range<u64>) -> MemberMeasurement {
+    ///
+    /// The wallets get a runtime of their own. They compute inline, so on the caller's runtime they would
+    /// delay its submissions and observations, which would then time out.
+    pub async fn run(self: Arc<Self>, period_ms: Range<u64>) -> Result<MemberMeasurement> {
+        let mut builder = tokio::runtime::Builder::new_multi_thread();
+        let runtime = builder.enable_all().thread_name("wallets").build()?;
+        let task = runtime.spawn(self.run_wallets(period_ms));
+        let _runtime = BackgroundRuntime(Some(runtime));
+        Ok(task.await?)
+    }
+
+    async fn run_wallets(self: Arc<Self>, period_ms: Range<u64>) -> MemberMeasurement {
         let (recorder, start_ms) = (&self.recorder, period_ms.start);
         let members = self.payments.as_ref().map(|payments| async {
             let times_ms = MemberMeasurement::list_sample_times_ms(&period_ms);
