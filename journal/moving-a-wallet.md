@@ -14,8 +14,14 @@ conflict, so each could pay the same id. After a theft, the old wallet's ledger 
 | Unpaid wages in a move to a new mnemonic | Refuse, as for a shard; list them | List. A refusal would leave the money to the thief for as long as a payee's shard is down |
 | Copies that have missed the move | Wait one anchor window, 120 epochs; sync once more after the last note is spent | Sync. Such a copy has only notes from before the move, and a later note comes with the block of the move |
 
-**Remaining cases.** Both need a fee that does not exist. An empty wallet cannot tell its other copies, and an empty successor cannot
-save the digests. The next call with money closes both.
+**What the digests left open.** Each of these let both wallets pay an id or an order, or named a paid wage as unpaid.
+
+| Case | Options | Chosen |
+|---|---|---|
+| A restore of the successor has the money, but not the digests yet | Forward the fees first and the rest after the record; a count of digests in the forwarding memo; a marker in that memo and a closing record | Marker and record. Two steps leave the money to a thief for longer, and a restore could spend the fees. A count is fixed before the last sync, so it misses a concurrent payment. The record costs one fee even if there is no id |
+| The old wallet cannot pay the fee that tells its copies | Report success and a warning; block the successor; fail | Fail with `has_moved` false. A blocked successor could pay no invoice until someone paid the old wallet |
+| An unpaid order of another copy or a till, which no ledger shows | Derive the successor's order tags from the old key; wait for expiry; refuse every chosen id until the user states otherwise | Refuse, as REQ-3 does. A payer matches orders only within a shard, and a scan wallet's invoices need not expire. That also covers the 2^-16 case. Stored invoices and paid ones of tills now get digests, which hold after the statement too |
+| A refunded wage that the successor pays under a new id | Hand the wage over; compare both histories | Compare by address and amount in `move`, and list none elsewhere. A later equal wage also matches, so the result names the payment |
 
 **Cost.** Each payment makes three more indexed reads. The history does not show which payees were invoices, so every payee gets a digest:
 an employer of 200,000 workers needs about 1,700 transactions after its money has moved.

@@ -11,7 +11,6 @@ Models that tested or fixed the product found these.
 | Cancelling a payment that is pending in this directory and has reached no node blocks its notes for up to 120 epochs. `cancel` on another copy ends that | On real processes |
 | `"new_sale": true` gets 503 from a scan wallet's `serve` that has lost all gateways | On real processes |
 | A light wallet's `serve` syncs for a chosen id and for some lookups, which shows their times to its gateway | By reading |
-| A payment that `recover` credits to a request is `recovered`, for no request, on other devices | By reading |
 | A node buffers at most 8 MiB for a client that is no gateway, so `recovery` cannot send it a larger notarized branch | By reading |
 | Read fences of 64 busy shards delay the feed by up to 0.7 s if ingest has no spare core | Once, with mock nodes |
 | No test replaces `copy_that_an_earlier_release_has_synced_pays_a_refunded_invoice`, or covers a recovery with full disks or an outdated network file | By reading |
@@ -21,12 +20,10 @@ Models that tested or fixed the product found these.
 | At 105% of a chain's capacity, the controller's test checks the short queue from 55 s after the onset instead of 10 s, because nothing is refused before the queue reaches 2.2 s. Its predecessor held 1.4 s on a zone | In the model |
 | `…stops_pulling` expects at least 4 pulls before its batches instead of 5, because a silent provider is now also replaced without a pull. It still allows none afterwards | By its author |
 | A moved shop has no fee for `till retire`, and `move` does not list the tills in service | On real processes |
-| `confirm-payments` for a `saved` or `refunded` payment says that the wallet has no such payment | On real processes |
 | A payroll that is refused with `inherited_id` renames its valid result file to `.result.previous.csv`, like any refused run | On real processes |
-| `sweep` in a moved light wallet with two notes plans one transaction, makes none and exits with 0 | On real processes |
 | The model of zone signatures no longer checks liveness, disk loss, key changes or the upgrade | By a second reader |
 | A lying entry gateway can lengthen the verification of a paid wallet's update beyond a tick with extra `descendants`. No test covers the time at which a failed stream closes | By a second reader |
-| A wallet can print a lag of `u64::MAX` for a chain that a restore has undone, and `wallet create` blames the gateways for a pending shard | On real processes |
+| `wallet create` blames the gateways for a pending shard | On real processes |
 | With `--base-port`, the web wallet's port is outside the devnet's range | By its author |
 | With 3 seats of a shard down and a fourth slowed 8 s before, 30 transfers were refused | Once, on a saturated machine |
 | `catch-up` now restarts its gateways after damaging their table files, because new pages stay in the cache. `evicts_conflicts_overdrafts_and_expired_transactions` uses an affordable debit after the gap, because lazy verification can refuse the unaffordable one at once. A reader who wrote neither product change made both edits | In the test suite |

@@ -344,3 +344,9 @@ equals one whose pages were dated ahead and then corrected, which must not lengt
 
 **Cost.** A second binary search. A new wallet's restore, and a new light wallet's first sync, start earlier by the root's total
 downtime. After a date in the future has come, restores with an earlier first day start at the first page that had it. Not measured.
+
+## A recovered payment counted for its request on one device only
+
+`recover` credited the note locally, and the merging transaction showed other devices only a sum. Dropping the credit would have made
+every device call a paid invoice unpaid. A credited note now has its own transaction, with two zero-value outputs that describe it, and the
+recovering device reads the credit from there like any other. That costs one fee for each such note instead of one for 7.

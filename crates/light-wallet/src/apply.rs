@@ -14,6 +14,7 @@ use shardnote_wallet_core::{
 };
 
 use crate::{
+    credit::Credit,
     head::{Head, HeadMemo, NullifierPrefix, derive_head_diversifier, get_nullifier_prefix},
     hit::{BatchLocation, Hit},
     keys::KeyId,
@@ -81,7 +82,7 @@ pub(crate) fn is_note_known(store: &Store, nullifier: Nullifier) -> Result<bool>
     )
 }
 
-pub(crate) fn apply_income(store: &Store, hit: &Hit, opened: &OpenedNote) -> Result<()> {
+fn apply_income(store: &Store, hit: &Hit, opened: &OpenedNote) -> Result<()> {
     if !add_note(store, create_opening(hit, opened), &hit.batch)? {
         return Ok(());
     }
@@ -182,7 +183,7 @@ fn resolve_pending_transaction(
 }
 
 /// Deletes `head` and the notes that `memo` lists. The rest of `input_total` is that of notes that
-/// this device has not found, and becomes a `recovered` entry.
+/// this device has not found, and becomes a `recovered` entry, or the payment of a [`Credit`].
 fn spend_inputs(
     store: &Store,
     head: Head,
@@ -228,6 +229,10 @@ fn spend_inputs(
             "INSERT OR IGNORE INTO light_unknown_inputs VALUES (?1, ?2)",
             &[&Blob(prefix), &height],
         )?;
+    }
+    let outputs = hit.transaction_outputs.iter().map(|(output, _)| output);
+    if let Some(credit) = Credit::from_outputs(store.account, outputs) {
+        return credit.insert_payment(store, unknown_total);
     }
     if is_own_recovery {
         return store.insert_payment(&payment, None, None);

@@ -4,7 +4,7 @@
 //! | Modules | Job |
 //! |---|---|
 //! | `keys`, `head`, `search`, `rounds`, `funding`, `till` | The rules, as pure functions |
-//! | `state`, `apply`, `issue`, `plan`, `payers` | The rules over the store, within one transaction |
+//! | `state`, `apply`, `issue`, `plan`, `payers`, `credit` | The rules over the store, within one transaction |
 //! | `operators`, `checkpoint` | Failover, timers and verified checkpoints |
 //! | `tables`, `blocks`, `epochs` | The sources of hits: queries, the tail and a scan |
 //! | `sync`, `wait`, `follow` | A complete sync, a wait for income, and an own payment |
@@ -13,6 +13,7 @@ mod apply;
 mod backend;
 mod blocks;
 mod checkpoint;
+mod credit;
 mod disclosure;
 mod epochs;
 mod follow;

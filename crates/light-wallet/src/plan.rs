@@ -20,6 +20,7 @@ use shardnote_wallet_core::{
 };
 
 use crate::{
+    credit::Credit,
     funding::{FundingStep, Funds, Requirement},
     head::{Head, HeadMemo, MAX_LISTED_NOTE_COUNT, derive_first_head_input, derive_head_address},
     payers::encode_unsaved_names,
@@ -35,11 +36,12 @@ pub(crate) struct Holdings {
 }
 
 impl Holdings {
-    /// Reads at most `max_note_count` notes besides the head, or all.
+    /// Reads at most `max_note_count` notes besides the head, or all. It omits those with a [`Credit`].
     pub fn read(store: &Store, max_note_count: Option<usize>) -> Result<Self> {
         let head = LightState::read(store)?.head;
         let notes = store.sql.query_rows(
             "SELECT nullifier, value FROM notes WHERE nullifier != ?1
+             AND nullifier NOT IN (SELECT nullifier FROM light_untagged_notes WHERE credit IS NOT NULL)
              ORDER BY value DESC, nullifier DESC LIMIT IFNULL(?2, -1)",
             &[&Blob(head.nullifier), &max_note_count],
             |row| Ok((row.get_blob::<Nullifier>(0)?, row.get::<u64>(1)?)),
@@ -114,7 +116,8 @@ pub(crate) fn plan_transaction(
     }
 }
 
-/// Reserves the transaction that merges the first of `inputs` into the head.
+/// Reserves the transaction that merges the first of `inputs` into the head, or only the first that has
+/// a [`Credit`].
 pub(crate) fn plan_sweep(store: &Store, inputs: &[Nullifier]) -> Result<Step> {
     let head = LightState::read(store)?.head;
     if is_reserved(store, head)? {
@@ -124,21 +127,19 @@ pub(crate) fn plan_sweep(store: &Store, inputs: &[Nullifier]) -> Result<Step> {
         .iter()
         .copied()
         .filter(|&input| input != head.nullifier);
-    let notes: Vec<_> = notes.take(MAX_LISTED_NOTE_COUNT).collect();
-    for &nullifier in &notes {
+    let mut notes: Vec<_> = notes.take(MAX_LISTED_NOTE_COUNT).collect();
+    let mut outputs = Vec::new();
+    for nullifier in notes.clone() {
         if store.read_note(nullifier)?.is_none() {
             return Ok(Step::Skip);
         }
+        if let Some(credit) = Credit::read(store, nullifier)? {
+            (notes, outputs) = (vec![nullifier], credit.plan_outputs(store.account));
+            break;
+        }
     }
-    reserve_transaction(
-        store,
-        generate_payment_id(),
-        Vec::new(),
-        head,
-        notes,
-        Vec::new(),
-        None,
-    )
+    let id = generate_payment_id();
+    reserve_transaction(store, id, Vec::new(), head, notes, outputs, None)
 }
 
 /// Counts `transactions` and the sweeps that they need. Returns `None` if the funds are lacking.

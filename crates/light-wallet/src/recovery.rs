@@ -18,12 +18,13 @@ use shardnote_wallet_core::{
 };
 
 use crate::{
-    apply::{apply_income, is_income, is_note_known},
+    apply::{is_income, is_note_known},
     blocks::{Batch, process_batches},
     checkpoint::VerifiedCheckpoint,
+    credit::Credit,
     epochs::EpochRange,
     head::get_nullifier_prefix,
-    hit::{BatchLocation, Hit},
+    hit::BatchLocation,
     keys::{KeyId, Series, TagId},
     operators::{DECODING_TICKS_PER_EPOCH, OperatorPool},
     state::read_search,
@@ -122,23 +123,18 @@ fn insert_note(store: &Store, batch: &BatchLocation, found: &DecryptedOutput) ->
     if is_note_known(store, nullifier)? {
         return Ok(());
     }
-    let tag = find_request_tag(store, batch, found)?;
-    if let Some(tag) = tag {
-        // No hit is recorded, because the lookups of all devices must stay the same.
-        let hit = Hit {
-            tag,
-            batch: *batch,
-            output: found.output.clone(),
-            batch_path: found.batch_path.clone(),
-            transaction_outputs: Vec::new(),
-        };
-        apply_income(store, &hit, &found.opened)?;
-    }
+    // No hit is recorded, because the lookups of all devices must stay the same.
+    let credit = find_request_tag(store, batch, found)?
+        .map(|_| Blob(Credit::new(store.account, &found.opened, batch)));
     let is_new = store.sql.has_row(
-        "INSERT OR IGNORE INTO light_untagged_notes VALUES (?1, ?2) RETURNING 1",
-        &[&Blob(get_nullifier_prefix(nullifier)), &Blob(nullifier)],
+        "INSERT OR IGNORE INTO light_untagged_notes VALUES (?1, ?2, ?3) RETURNING 1",
+        &[
+            &Blob(get_nullifier_prefix(nullifier)),
+            &Blob(nullifier),
+            &credit,
+        ],
     )?;
-    if is_new && tag.is_none() {
+    if is_new {
         store.insert_note(&batch.locate_note(NoteOpening {
             note: found.opened.note.clone(),
             diversifier: found.opened.diversifier,

@@ -41,7 +41,7 @@ fn select_step(store: &Store, id: &PaymentId) -> Result<CancellationStep> {
         state => (state, true),
     };
     if state.is_none_or(|state| !state.is_final()) {
-        store.check_id_ownership(id)?;
+        store.check_chosen_id(id)?;
     }
     let cancellation = store.read_part(&derive_cancellation_id(id), 0)?;
     Ok(match (state, cancellation.map(|entry| entry.status)) {

@@ -356,7 +356,7 @@ pub enum WalletError {
     #[error("the payment has part_count={part_count} matching parts, and a disclosure proves one")]
     AmbiguousPart { part_count: usize },
     #[error(
-        "only a private payment that is settled and sealed by the root can be disclosed; this one has kind={kind} and status={status}"
+        "only a private payment that is settled and sealed by the root can be disclosed or confirmed; this one has kind={kind} and status={status}"
     )]
     NotDisclosable {
         kind: PaymentKind,
@@ -372,9 +372,17 @@ pub enum WalletError {
     )]
     WalletMoved { state: MoveState },
     #[error(
-        "an earlier wallet, which has moved to this one, has paid or cancelled this id or invoice, or has received a payment for this order"
+        "an earlier wallet, which has moved to this one, has paid or cancelled this id or invoice, or has issued this order"
     )]
     InheritedId,
+    #[error(
+        "an earlier wallet has moved to this one, and any order id may be that of its unpaid invoice; for an id that it has never issued, create the request as a new sale (--new-sale, or new_sale over HTTP); once neither this wallet nor a new till will be given an id of the old wallet or its tills, run `requests --close-inherited` once"
+    )]
+    InheritedOrdersOpen,
+    #[error(
+        "an earlier wallet has moved money to this one, but the ledger does not have the ids and invoices that it has paid yet; repeat `move` in the old wallet; until then, this copy makes only payments without an id to addresses and standing requests"
+    )]
+    MoveIncomplete,
     #[error("a payroll is running in this wallet; wait for it to end")]
     PayrollInProgress,
     #[error("the file needs a control total because of line {line_number}; nothing was paid")]

@@ -77,7 +77,7 @@ pub mod types {
         },
         keystore::{KeyDerivation, ViewOnlyKey},
         lookup::PaymentLookup,
-        moves::{IncomeSource, MoveReport, Moves},
+        moves::{IncomeSource, MoveReport, Moves, RefundedWages, RepaidWage},
         payment::{Balance, Payee, Payment},
         payroll::{PayrollPlan, PayrollRevision, UnpaidWage, Wage, WageResult, format_payroll_csv},
         plan::{Operation, PaymentRequest, generate_payment_id},

@@ -83,7 +83,7 @@ pub(crate) async fn read_payment(
             let state = read_single_state(store, &id, is_running)?;
             // What is unpaid here may be paid by a predecessor or a successor.
             if state.is_none_or(|state| state.outcome() == Outcome::Unpaid && !state.is_final()) {
-                store.check_id_ownership(&id)?;
+                store.check_chosen_id(&id)?;
             }
             let state = state.ok_or(WalletError::UnknownPayment)?;
             let attempt = store.list_own_attempts(&id, 0)?.pop();

@@ -233,6 +233,9 @@ fn write_request(
         let id_payments = list_id_receipts(store, &terms.id)?;
         check_recovery(&id_payments, is_recovery)?;
         if id_payments.is_empty() {
+            if origin != IdOrigin::NewSale {
+                store.check_inherited_orders_closed()?;
+            }
             if origin != IdOrigin::NewSale
                 && let Some(payment) = find_unidentified_receipt(store, &uri)?
             {

@@ -191,7 +191,8 @@ impl Tills<'_> {
                 TillLock::Retirement(index) => (tills[index as usize].tag_scheme()).map(|_| {
                     TillSecret::derive(&account.viewing_key, index).derive_retirement_tag_key()
                 }),
-                TillLock::Addition(_) => None,
+                // Rule MOVE-6: a till knows no predecessor.
+                TillLock::Addition(_) => store.check_inherited_orders_closed().map(|()| None)?,
             };
             let address = account.derive_address(derive_name_diversifier(account, tag_scheme));
             // The value makes the transaction spend a note even if the network has no fee.

@@ -65,9 +65,10 @@ impl WebWallet {
 impl WebWallet {
     /// Returns the payments of the confirmations `texts` that this wallet has received, oldest first.
     #[wasm_bindgen(js_name = listConfirmedIncome)]
-    pub fn list_confirmed_income(&self, texts: Vec<String>) -> Result<JsValue> {
-        let payments =
-            (self.wallet.income()).list_confirmed_payments(&self.parse_confirmations(&texts)?);
+    pub async fn list_confirmed_income(&self, texts: Vec<String>) -> Result<JsValue> {
+        let payments = (self.wallet.income())
+            .list_confirmed_payments(&self.parse_confirmations(&texts)?)
+            .await?;
         Ok(convert_to_js(&Vec::from_iter(
             payments.into_iter().map(convert_payment),
         )))
@@ -75,11 +76,11 @@ impl WebWallet {
 
     /// Returns the text that [`check_income`] and `shardnote verify-income` check.
     #[wasm_bindgen(js_name = proveIncome)]
-    pub fn prove_income(
+    pub async fn prove_income(
         &self,
         texts: Vec<String>,
         ids: Vec<String>,
-        challenge: &str,
+        challenge: String,
     ) -> Result<String> {
         // The core would take that for all payments.
         if ids.is_empty() {
@@ -93,7 +94,8 @@ impl WebWallet {
         Ok(self
             .wallet
             .income()
-            .create_proof(&confirmations, &ids, challenge)?
+            .create_proof(&confirmations, &ids, &challenge)
+            .await?
             .to_text())
     }
 }

@@ -289,7 +289,7 @@ const api = {
   namePayer: (uri: string, name: string) => wallet.namePayer(uri, name),
   savePayerNames: () => wallet.savePayerNames(),
   disclosePayment: (id: string, partIndex: number) => wallet.disclosePayment(id, partIndex),
-  listConfirmedIncome: (texts: string[]): ConfirmedIncome[] => wallet.listConfirmedIncome(texts),
+  listConfirmedIncome: (texts: string[]): Promise<ConfirmedIncome[]> => wallet.listConfirmedIncome(texts),
   proveIncome: (texts: string[], ids: string[], challenge: string) =>
     wallet.proveIncome(texts, ids, challenge),
   listStatement: (): Promise<StatementLine[]> => wallet.listStatement(),

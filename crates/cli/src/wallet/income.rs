@@ -106,7 +106,7 @@ impl ConfirmArguments {
 }
 
 impl ProveArguments {
-    pub fn prove_income(self, wallet: &Wallet) -> Result<Report> {
+    pub async fn prove_income(self, wallet: &Wallet) -> Result<Report> {
         let output_path = resolve_output_path(&self.output_file)?;
         let read_confirmation = |path: &PathBuf| {
             ensure!(
@@ -122,7 +122,8 @@ impl ProveArguments {
             .collect::<Result<Vec<_>>>()?;
         let proof = wallet
             .income()
-            .create_proof(&confirmations, &self.ids, &self.challenge)?;
+            .create_proof(&confirmations, &self.ids, &self.challenge)
+            .await?;
         write_output(
             &self.output_file,
             &proof.to_text(),

@@ -188,7 +188,9 @@ impl WalletCommand {
                 Action::ConfirmPayments(arguments) => {
                     arguments.confirm_payments(&open_wallet().await?).await
                 }
-                Action::ProveIncome(arguments) => arguments.prove_income(&open_wallet().await?),
+                Action::ProveIncome(arguments) => {
+                    arguments.prove_income(&open_wallet().await?).await
+                }
                 Action::Move(arguments) => arguments.move_wallet(location).await,
                 Action::Serve(arguments) => {
                     arguments

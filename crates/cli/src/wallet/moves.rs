@@ -11,13 +11,16 @@ use shardnote_command::{
 };
 use shardnote_protocol::chain::ShardId;
 use shardnote_wallet::{
-    ErrorKind, IncomeSource, MoveReport, PaymentOptions, UnpaidWage, Wallet, WalletError,
+    ErrorKind, IncomeSource, MoveReport, PaymentOptions, RefundedWages, RepaidWage, Wallet,
+    WalletError,
 };
 
 use super::{
     WalletLocation, income::format_date, progress::ProgressPrinter, results::describe_unpaid_wages,
     secrets,
 };
+
+const NOT_MOVED_MESSAGE: &str = "the wallet has not moved, because it has no money beyond the fee of the transaction that tells all copies; pay it more than two fees and repeat this command, or use --follow";
 
 #[derive(Args)]
 #[command(group = ArgGroup::new("destination").required(true).multiple(true))]
@@ -101,14 +104,17 @@ impl MoveArguments {
         let sources = moves.list_income_sources().await?;
         let payroll_ids = moves.list_unfinished_payrolls().await?;
         let payroll_ids = Vec::from_iter(payroll_ids.iter().map(ToString::to_string));
-        let unpaid_wages = wallet.list_unpaid_wages().await?;
+        if !payroll_ids.is_empty() {
+            successor.sync().await?;
+        }
+        let wages = moves.list_refunded_wages(&successor).await?;
         Ok(build_move_report(
             &successor,
             &directory,
             report,
             &sources,
             &payroll_ids,
-            &unpaid_wages,
+            &wages,
         ))
     }
 
@@ -162,29 +168,39 @@ fn build_move_report(
     report: MoveReport,
     sources: &[IncomeSource],
     unfinished_payroll_ids: &[String],
-    unpaid_wages: &[UnpaidWage],
+    wages: &RefundedWages,
 ) -> Report {
     let (directory, shard) = (directory.to_string_lossy(), successor.shard());
-    let mut text = format!(
-        "Moved {} in all to the wallet in {directory}, on shard {shard}. Use that directory from now on.\n\
-         Old addresses and tills still pay the old wallet. Repeat this command to forward that income.\n",
-        report.moved
-    );
+    let fee = successor.genesis().fee;
+    let mut text = match report.has_moved {
+        true => format!(
+            "Moved {} in all to the wallet in {directory}, on shard {shard}. Use that directory from now on.\n\
+             Old addresses and tills still pay the old wallet. Repeat this command to forward that income.\n",
+            report.moved
+        ),
+        false => format!("error: {NOT_MOVED_MESSAGE}\n"),
+    };
     if report.moved_elsewhere.0 > 0 {
         text += &format!(
             "warning: another move has paid {} to a different wallet. If you did not make it, someone else has the old mnemonic and that money.\n",
             report.moved_elsewhere
         );
     }
-    if report.unsaved_id_count > 0 {
-        text += "Repeat it also once the new wallet has money for a fee. Until then, a restore of the new wallet does not know which ids the old one has paid.\n";
+    if report.has_moved && report.unsaved_id_count > 0 {
+        text += "Repeat it also once the new wallet has money for a fee. Until then, other copies of the new wallet pay no id and no invoice.\n";
     }
     for id in unfinished_payroll_ids {
         text += &format!(
-            "\nPayroll \"{id}\" has unpaid wages, and neither wallet continues it. Remove from its file the wages that the old wallet's `history` shows as settled, and pay the rest once from the new wallet, under a new --id.\n"
+            "\nPayroll \"{id}\" was unfinished at the move, and neither wallet continues it. Remove from its file the wages that the `history` of either wallet shows as settled, and pay the rest once from the new wallet, under a new --id.\n"
         );
     }
-    text += &describe_unpaid_wages(unpaid_wages, true);
+    text += &describe_unpaid_wages(&wages.unpaid, true);
+    for RepaidWage { wage, new_id } in &wages.repaid {
+        text += &format!(
+            "Refunded: {} to {} of \"{}\"; the new wallet has paid that amount there under \"{new_id}\"\n",
+            wage.amount, wage.to, wage.id
+        );
+    }
     if !sources.is_empty() {
         text += "\nThese payers need a new address or request:\n";
     }
@@ -200,7 +216,8 @@ fn build_move_report(
         }
         text += "\n";
     }
-    let json = json!({
+    let mut json = json!({
+        "has_moved": report.has_moved,
         "directory": directory,
         "shard": shard,
         "moved": report.moved,
@@ -208,7 +225,12 @@ fn build_move_report(
         "unsaved_id_count": report.unsaved_id_count,
         "payers": sources,
         "unfinished_payrolls": unfinished_payroll_ids,
-        "unpaid_wages": unpaid_wages,
+        "unpaid_wages": wages.unpaid,
+        "repaid_wages": wages.repaid,
     });
-    Report::new(json, text)
+    if !report.has_moved {
+        json["error"] = json!(NOT_MOVED_MESSAGE);
+        json["error_code"] = json!(WalletError::InsufficientPrivateFunds { fee }.code());
+    }
+    Report::new(json, text).with_success(report.has_moved)
 }

@@ -68,6 +68,10 @@ pub(super) struct ListArguments {
     /// again, so that its payments refuse no new invoice of their amount
     #[arg(long = "close-legacy")]
     closes_legacy_orders: bool,
+    /// State, permanently for this directory, that neither it nor a new till will be given an order id
+    /// of a wallet that has moved to this one
+    #[arg(long = "close-inherited")]
+    closes_inherited_orders: bool,
 }
 
 pub(super) fn select_request_kind(is_standing: bool) -> RequestKind {
@@ -195,6 +199,9 @@ impl ListArguments {
             wallet.close_legacy_orders().await?;
         }
         let sync = sync_or_read_stored_state(wallet).await?;
+        if self.closes_inherited_orders {
+            wallet.moves().close_inherited_orders().await?;
+        }
         let mut json = json!(sync);
         let entries = match self.id {
             Some(id) => match wallet.get_request(id).await.inspect(print_advice) {

@@ -226,7 +226,7 @@ pub(super) fn describe_unpaid_wages(wages: &[UnpaidWage], has_moved: bool) -> St
     }
     let advice = match has_moved {
         true => {
-            "pay only these from the new wallet, once, under a new id; the old wallet lists them even after that"
+            "the new wallet has not paid these amounts to these addresses, so pay them there, under a new id"
         }
         false => "repeat or amend their payroll, or record another payment with `mark-paid`",
     };

@@ -7,7 +7,7 @@ use shardnote_protocol::{
     text::PaymentId,
 };
 use shardnote_wallet_core::{
-    IncomeProof, Operation, PaymentConfirmation, PaymentOptions, PaymentRequest,
+    IncomeProof, Operation, PaymentConfirmation, PaymentOptions, PaymentRequest, WaitTarget,
 };
 
 use crate::harness::*;
@@ -74,7 +74,8 @@ async fn light_wallet_verifies_chosen_payments_with_one_request_each() {
         let ids: Vec<PaymentId> = chosen.map(|payment| payment.id).collect();
         let proof = restored
             .income()
-            .create_proof(&[confirmation], &ids, CHALLENGE);
+            .create_proof(&[confirmation], &ids, CHALLENGE)
+            .await;
         let proof = IncomeProof::from_text(&proof.unwrap().to_text()).unwrap();
 
         let payers = [employer
@@ -109,25 +110,26 @@ async fn proof_needs_its_payer_its_payee_and_its_challenge() {
     let wage = [pay_and_confirm(&employer, &request, &[10]).await];
     let own_payment = [pay_and_confirm(&second_wallet, &request, &[90]).await];
 
-    let create_proof = |confirmations: &[_]| {
+    let create_proof = async |confirmations: &[_]| {
         worker
             .income()
             .create_proof(confirmations, &[], CHALLENGE)
+            .await
             .unwrap()
     };
-    let proof = create_proof(&[wage.clone(), wage.clone()].concat());
+    let proof = create_proof(&[wage.clone(), wage.clone()].concat()).await;
     assert_eq!(
         verify_proof(&landlord, &proof, &employer, CHALLENGE).await,
         Ok(10)
     );
     for (proof, challenge, expected_cause) in [
         (
-            &create_proof(&own_payment),
+            &create_proof(&own_payment).await,
             CHALLENGE,
             "none of the given payers",
         ),
         (
-            &create_proof(&[wage.clone(), own_payment].concat()),
+            &create_proof(&[wage.clone(), own_payment].concat()).await,
             CHALLENGE,
             "none of the given payers",
         ),
@@ -143,6 +145,7 @@ async fn proof_needs_its_payer_its_payee_and_its_challenge() {
         landlord
             .income()
             .create_proof(&wage, &[], CHALLENGE)
+            .await
             .is_err()
     );
     let own_address = employer.issue_request(RequestKind::Standing).await.address;
@@ -184,7 +187,11 @@ async fn confirmed_payment_of_another_history_is_refused() {
     );
     let request = worker.issue_request(RequestKind::Standing).await;
     let wage = [pay_and_confirm(&employer, &request, &[10]).await];
-    let proof = worker.income().create_proof(&wage, &[], CHALLENGE).unwrap();
+    let proof = worker
+        .income()
+        .create_proof(&wage, &[], CHALLENGE)
+        .await
+        .unwrap();
     other_world.save_traffic(8);
     other_world.wait_for_epochs(3).await;
     let landlord = other_world.create_wallet().await;
@@ -192,4 +199,40 @@ async fn confirmed_payment_of_another_history_is_refused() {
         .await
         .unwrap_err();
     assert!(cause.contains("the ledger does not hold"), "{cause}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn shop_proves_a_payment_to_its_till() {
+    let (world, options) = (World::start().await, PaymentOptions::default());
+    let shop = world.create_funded_wallet_of(WalletKind::Scan, 10).await;
+    let customer = world.create_funded_wallet(100).await;
+    let name = "front".parse().unwrap();
+    let (_, key) = shop.tills().add_till(&name, &options).await.unwrap();
+    let till = shop.import_till_key(&key, ReadMethod::Query).await;
+    let invoice = till.issue_request(RequestKind::Invoice).await;
+    let confirmations = [pay_and_confirm(&customer, &invoice, &[30]).await];
+    let proof = (shop.income().create_proof(&confirmations, &[], CHALLENGE)).await;
+    let total = verify_proof(&customer, &proof.unwrap(), &customer, CHALLENGE).await;
+    assert_eq!(total, Ok(30));
+}
+
+#[tokio::test(start_paused = true)]
+async fn confirmation_of_an_unsettled_payment_names_its_status() {
+    let world = World::start().await;
+    let payer = world.create_funded_wallet(100).await;
+    world.start_refunds(REMOTE_SHARD).await;
+    let payment = payer.build_payment("wage", REMOTE_SHARD, 10);
+    let (address, name) = (world.create_payee(REMOTE_SHARD).address, Default::default());
+    for (wait_target, status) in [
+        (WaitTarget::Saved, "status=saved"),
+        (WaitTarget::Settled, "status=refunded"),
+    ] {
+        let options = build_options(wait_target);
+        payer.pay(&payment, &options).await.unwrap();
+        for ids in [&[][..], std::slice::from_ref(&payment.id)] {
+            let result = payer.income().confirm_payments(&address, ids, &name).await;
+            let error = result.err().unwrap().to_string();
+            assert!(error.contains(status), "{error}");
+        }
+    }
 }

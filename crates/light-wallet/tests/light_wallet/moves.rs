@@ -1,4 +1,4 @@
-//! Rules MOVE-1 to MOVE-4, for scan and light wallets.
+//! Rules MOVE-1 to MOVE-6, for scan and light wallets.
 
 use std::time::Duration;
 
@@ -10,7 +10,7 @@ use shardnote_protocol::{
 };
 use shardnote_wallet_core::{
     MoveReport, Operation, PaymentOptions, PaymentRequest, PaymentStatus, RequestTerms, Transfer,
-    TransferAmount, Wage, WaitTarget, error::Result,
+    TransferAmount, Wage, WaitTarget, error::Result, generate_payment_id,
 };
 
 use crate::harness::*;
@@ -224,7 +224,7 @@ async fn old_mnemonic_recovers_the_successor_on_another_shard_days_later() {
         let state = restored.moves().read_state().await.unwrap().unwrap();
         assert!(state.shard == REMOTE_SHARD && state.derived_first_day.is_some());
         let successor = derive_successor(&restored, REMOTE_SHARD).await.unwrap();
-        assert_eq!(fetch_balance(&successor).await, 100 - FEE);
+        assert_eq!(fetch_balance(&successor).await, 100 - 2 * FEE);
 
         // Income passes through a successor that has moved on, and never back.
         let third = derive_successor(&successor, HOME_SHARD).await.unwrap();
@@ -282,7 +282,8 @@ async fn later_income_reaches_the_owner_although_a_thief_has_moved_the_wallet() 
             None
         );
         let report = continue_move(&old, &new).await;
-        assert_eq!((report.moved.0, report.unsaved_id_count > 0), (0, true));
+        assert_eq!((report.moved.0, report.has_moved), (0, false));
+        assert!(report.unsaved_id_count > 0);
         assert_eq!(report.moved_elsewhere.0, 95 - 2 * FEE);
 
         assert_eq!(
@@ -338,26 +339,42 @@ async fn move_to_a_new_mnemonic_lists_the_wages_that_its_successor_must_pay() {
         let mut wages = build_wages(&world, 2);
         wages[0].payee = world.create_payee(HOME_SHARD);
         world.start_refunds(REMOTE_SHARD).await;
-        let plan = old.plan_payroll(None, wages, &options).await.unwrap();
+        let plan = old
+            .plan_payroll(None, wages.clone(), &options)
+            .await
+            .unwrap();
         old.run_payroll(&plan, &options).await.unwrap();
         start_move(&old, &new).await;
         continue_move(&old, &new).await;
         let ids = old.moves().list_unfinished_payrolls().await.unwrap();
         assert_eq!(Vec::from_iter(ids), [plan.id]);
-        let wages = old.list_unpaid_wages().await.unwrap();
-        assert_eq!(Vec::from_iter(wages.iter().map(|wage| wage.amount.0)), [2]);
+        let refunded = old.moves().list_refunded_wages(&new).await.unwrap();
+        assert_eq!((refunded.unpaid[0].amount.0, refunded.unpaid.len()), (2, 1));
+
+        world.cut_off_chains(&[]);
+        world.wait_for_epochs(6).await;
+        let id = Some("rest".parse().unwrap());
+        let plan = new.plan_payroll(id, wages.split_off(1), &options).await;
+        new.run_payroll(&plan.unwrap(), &options).await.unwrap();
+        assert_eq!(old.list_unpaid_wages().await.unwrap(), []);
+        let refunded = old.moves().list_refunded_wages(&new).await.unwrap();
+        assert_eq!(refunded.unpaid, []);
+        assert_eq!(refunded.repaid[0].new_id, "rest");
     }
 }
 
-#[tokio::test(start_paused = true)]
-async fn no_successor_issues_an_order_that_was_paid_before_the_move() {
-    let build_terms = |id: &str| RequestTerms {
+fn build_terms(id: &str) -> RequestTerms {
+    RequestTerms {
         id: id.parse().unwrap(),
         kind: RequestKind::Invoice,
         amount: None,
         memo: None,
         lifetime: None,
-    };
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_successor_issues_an_order_that_was_paid_before_the_move() {
     for (kind, new_kind) in KINDS.into_iter().zip(KINDS.into_iter().rev()) {
         let world = World::start().await;
         let shop = world.create_funded_wallet_of(kind, 100).await;
@@ -383,7 +400,7 @@ async fn no_successor_issues_an_order_that_was_paid_before_the_move() {
             ] {
                 assert_eq!(result.unwrap_err().code(), "inherited_id");
             }
-            copy.create_request(build_terms("order-2")).await.unwrap();
+            copy.create_new_sale(build_terms("order-2")).await.unwrap();
         }
     }
 }
@@ -431,4 +448,123 @@ async fn move_takes_the_clear_balance_and_many_small_notes() {
         (190 - 4 * FEE, 0)
     );
     assert_eq!(old.get_balance().await.unwrap(), Default::default());
+}
+
+/// Rule MOVE-6.
+#[tokio::test(start_paused = true)]
+async fn no_successor_issues_an_unpaid_order_or_that_of_a_till() {
+    let (world, options) = (World::start().await, PaymentOptions::default());
+    let shop = world.create_funded_wallet_of(WalletKind::Scan, 100).await;
+    let customer = world.create_funded_wallet(100).await;
+    let name = "front".parse().unwrap();
+    let (_, key) = shop.tills().add_till(&name, &options).await.unwrap();
+    let till = shop.import_till_key(&key, ReadMethod::Query).await;
+    let entry = till.create_request(build_terms("till")).await.unwrap();
+    let invoice = PaymentUri::parse_payee(&entry.uri, shop.genesis().id()).unwrap();
+    assert_eq!(try_payment(&customer, "sale", &invoice).await, "settled");
+    let other_copy = shop.copy_database();
+    other_copy
+        .create_request(build_terms("unknown"))
+        .await
+        .unwrap();
+    shop.create_request(build_terms("unpaid")).await.unwrap();
+
+    let new = world.create_wallet_of_kind(WalletKind::Scan).await;
+    start_move(&shop, &new).await;
+    continue_move(&shop, &new).await;
+    for copy in [&new, &restore_device(&new).await] {
+        let refusal = copy.create_request(build_terms("unknown")).await;
+        assert_eq!(refusal.unwrap_err().code(), "inherited_orders_open");
+        let name = generate_payment_id().to_string().parse().unwrap();
+        let refusal = copy.tills().add_till(&name, &options).await;
+        assert_eq!(refusal.unwrap_err().code(), "inherited_orders_open");
+
+        copy.moves().close_inherited_orders().await.unwrap();
+        for id in ["till", "unpaid"] {
+            let refusal = copy.create_request(build_terms(id)).await;
+            assert_eq!(refusal.unwrap_err().code(), "inherited_id", "{id}");
+        }
+        copy.create_request(build_terms("new")).await.unwrap();
+        copy.tills().add_till(&name, &options).await.unwrap();
+    }
+}
+
+/// Rule MOVE-5.
+#[tokio::test(start_paused = true)]
+async fn successor_that_is_restored_before_the_end_of_the_move_pays_no_id() {
+    for kind in KINDS {
+        let world = World::start().await;
+        let old = world.create_funded_wallet_of(kind, 100).await;
+        let shop = world.create_wallet().await;
+        let invoice = shop.issue_request(RequestKind::Invoice).await;
+        let member = world.create_payee(REMOTE_SHARD);
+        assert_eq!(try_payment(&old, "rent", &invoice).await, "settled");
+        let new = world.create_wallet_of_kind(kind).await;
+        start_move(&old, &new).await;
+        let (old_process, new_process) = (old.open_again(), new.open_again());
+        let wait_until_forwarded = async {
+            while old.get_balance().await.unwrap() != Default::default() {
+                tokio::time::sleep(EPOCH / 100).await;
+            }
+        };
+        tokio::select! {
+            _ = continue_move(&old_process, &new_process) => panic!("the move was not killed"),
+            () = wait_until_forwarded => {}
+        }
+        drop((old_process, new_process));
+        world.wait_for_epochs(3).await;
+
+        let restored = restore_device(&new).await;
+        assert_eq!(fetch_balance(&restored).await, 95 - 2 * FEE);
+        assert_eq!(
+            try_payment(&restored, "rent", &member).await,
+            "move_incomplete"
+        );
+        let options = PaymentOptions {
+            is_id_implicit: true,
+            ..PaymentOptions::default()
+        };
+        let build_payment = |payee: &PaymentUri| {
+            PaymentRequest::new(Operation::Private(vec![payee.plan_output(5)]))
+        };
+        let refusal = restored.pay(&build_payment(&invoice), &options).await;
+        assert_eq!(refusal.unwrap_err().code(), "move_incomplete");
+        restored
+            .pay(&build_payment(&member), &options)
+            .await
+            .unwrap();
+
+        // The next successor inherits the refusal, until both moves have ended.
+        let third = world.create_wallet_of_kind(kind).await;
+        start_move(&restored, &third).await;
+        continue_move(&restored, &third).await;
+        let copy = restore_device(&third).await;
+        assert_eq!(try_payment(&copy, "taxi", &member).await, "move_incomplete");
+        start_move(&old, &third).await;
+        assert!(continue_move(&old, &third).await.has_moved);
+        copy.sync().await.unwrap();
+        assert_eq!(try_payment(&copy, "rent", &member).await, "inherited_id");
+        assert_eq!(try_payment(&copy, "taxi", &member).await, "settled");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn wallet_without_a_fee_moves_with_its_next_income() {
+    let (world, options) = (World::start().await, PaymentOptions::default());
+    let (old, new) = (world.create_wallet().await, world.create_wallet().await);
+    let request = old.issue_request(RequestKind::Standing).await;
+    start_move(&old, &new).await;
+    assert!(!continue_move(&old, &new).await.has_moved);
+    world.pay_request(&request, 10).await;
+    assert!(continue_move(&old, &new).await.has_moved);
+
+    // The head has the value 0, so one further note needs no sweep.
+    world.pay_request(&request, 10).await;
+    let (sweeper, note_count) = (old.sweeper(), std::num::NonZeroUsize::MIN);
+    let quote = sweeper.quote_sweep(note_count, &options).await.unwrap();
+    assert_eq!(
+        sweeper.sweep_notes(note_count, &options).await.unwrap(),
+        quote
+    );
+    assert_eq!(sweeper.count_notes().await.unwrap(), 1);
 }

@@ -18,8 +18,8 @@ use shardnote_protocol::{
 };
 use shardnote_wallet::MemoryStorage;
 use shardnote_wallet_core::{
-    Outcome, PaymentOptions, PaymentStatus::Settled, RequestEntry, RequestStatus, RequestTerms,
-    setup::KeySource,
+    Direction, Outcome, PaymentOptions, PaymentStatus::Settled, RequestEntry, RequestStatus,
+    RequestTerms, setup::KeySource,
 };
 
 use crate::{
@@ -318,8 +318,8 @@ async fn recover_note_before_its_hit() -> Device {
     assert_eq!(
         tablet.read_history().await,
         [
+            "incoming private 20 settled",
             "incoming private 7 settled",
-            "incoming recovered 20 settled",
             "internal sweep 19 settled"
         ]
     );
@@ -464,14 +464,28 @@ async fn recovery_credits_payment_that_skips_a_counter_to_its_request() {
         world.save_hidden_output(REMOTE_SHARD, output);
         world.wait_for_epochs(2).await;
         assert_eq!(phone.sync_and_verify().await, 0);
+        let tablet = phone.copy_database();
         for expected_total in [20, 0] {
             let options = PaymentOptions::default();
             let recovery = phone.recover_notes(world.day()..=world.day(), &options);
             assert_eq!(recovery.await.unwrap().total.0, expected_total);
         }
-        phone.sync().await.unwrap();
-        let outcome = phone.list_requests().await.unwrap()[0].outcome;
-        assert_eq!(outcome, Some(expected_outcome), "counter={counter}");
+        for device in [&phone, &tablet] {
+            device.sync().await.unwrap();
+            let outcome = device.list_requests().await.unwrap()[0].outcome;
+            assert_eq!(outcome, Some(expected_outcome), "counter={counter}");
+        }
+        let restored = phone.restore_mnemonic(ReadMethod::Query).await;
+        restored.sync().await.unwrap();
+        let list_income = async |device: &Device| {
+            let mut payments = device.list_payments().await.unwrap();
+            payments.retain(|payment| payment.direction == Direction::Incoming);
+            payments
+        };
+        assert_eq!(list_income(&restored).await, list_income(&phone).await);
+        if expected_outcome == Outcome::Paid {
+            world.hidden_commitments.lock().unwrap().clear();
+        }
         assert_eq!(phone.read_history().await.len(), 2);
         assert_eq!(phone.get_balance().await.unwrap().private.0, 20 - FEE);
         phone.verify_restore(20 - FEE).await;

@@ -90,7 +90,9 @@ define_error_codes! {
     Self::IncomingId { .. } => InvalidInput "incoming_id"
         "The id is that of a request or an incoming payment, and only an outgoing payment can be cancelled.",
     Self::InheritedId => Conflict "inherited_id"
-        "A wallet that has moved to this one has paid or cancelled the id or the invoice, or was paid for the order. That wallet shows its status.",
+        "A wallet that has moved to this one has paid or cancelled the id or the invoice, or has issued the order. That wallet shows its status.",
+    Self::InheritedOrdersOpen => Conflict "inherited_orders_open"
+        "A wallet that has moved to this one may have issued the order. Pass `--new-sale`, or run `requests --close-inherited`.",
     Self::InsufficientClearFunds { .. } => InsufficientFunds "insufficient_clear_funds"
         "The clear balance does not cover the amount and the fee.",
     Self::InsufficientPrivateFunds { .. } => InsufficientFunds "insufficient_private_funds"
@@ -131,6 +133,8 @@ define_error_codes! {
         "The mnemonic does not encode its shard. Pass `--shard`.",
     Self::MnemonicNotShown(_) => Internal "mnemonic_not_shown"
         "The mnemonic could not be printed, so no wallet was created.",
+    Self::MoveIncomplete => Conflict "move_incomplete"
+        "This copy lacks the ids that an earlier wallet has paid. Repeat `move` in that wallet.",
     Self::NoUnpaidWage => NotFound "no_unpaid_wage"
         "The payroll has no such refunded wage.",
     Self::NotDisclosable { .. } => Conflict "not_disclosable"

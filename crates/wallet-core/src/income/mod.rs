@@ -13,8 +13,10 @@ use shardnote_protocol::{
     address::Address,
     amount::Amount,
     committee_tracker::CommitteeTracker,
+    keys::ViewingKey,
     network::Network,
     text::{Memo, PaymentId},
+    till::TillSecret,
 };
 
 pub use self::statement::{
@@ -23,6 +25,7 @@ pub use self::statement::{
 };
 use self::statement::{SignedStatement, check_payment_count, reject};
 use crate::{
+    account::Account,
     disclosure::create_disclosure,
     error::{Result, WalletError},
     gateways::Gateways,
@@ -30,6 +33,7 @@ use crate::{
     platform::Platform,
     spend::Payer,
     status::Direction,
+    store::{Store, Till},
 };
 
 /// What a verified [`IncomeProof`] shows. The fields are the keys of its JSON form.
@@ -60,15 +64,14 @@ impl Income<'_> {
         payee_name: &Memo,
     ) -> Result<PaymentConfirmation> {
         let (context, key) = (&self.0.context, self.0.get_spending_key()?);
-        if context.account.owns_address(address) {
+        if find_payee_key(&context.account, &self.read_tills().await?, address).is_some() {
             return Err(WalletError::from_invalid_argument(
                 "the address is the wallet's own, and a payment to oneself is no income",
             ));
         }
         let address = address.clone();
-        let payments = context
-            .read_store(move |store| store.list_live_payments(&address, Direction::Outgoing));
-        let payments = select_payments(payments.await?, ids)?;
+        let read = move |store: &Store| store.list_by_address(&address, Direction::Outgoing);
+        let payments = select_payments(context.read_store(read).await?, ids)?;
         let disclosures = payments
             .into_iter()
             .map(create_disclosure)
@@ -95,24 +98,21 @@ impl Income<'_> {
     }
 
     /// Returns the distinct payments of `confirmations` that this wallet can prove, oldest first.
-    pub fn list_confirmed_payments(
+    pub async fn list_confirmed_payments(
         &self,
         confirmations: &[PaymentConfirmation],
-    ) -> Vec<ConfirmedIncome> {
-        let statements = list_distinct_statements(confirmations).into_iter();
-        (statements.filter(|signed| {
-            self.0
-                .context
-                .account
-                .owns_address(&signed.statement.address)
-        }))
-        .map(|signed| signed.statement.describe_payment())
-        .collect()
+    ) -> Result<Vec<ConfirmedIncome>> {
+        let (account, tills) = (&self.0.context.account, self.read_tills().await?);
+        let statements = (list_distinct_statements(confirmations).into_iter())
+            .filter(|signed| find_payee_key(account, &tills, &signed.statement.address).is_some());
+        Ok(Vec::from_iter(
+            statements.map(|signed| signed.statement.describe_payment()),
+        ))
     }
 
     /// Signs the payments of `confirmations` that have `ids` in the wallet's history, or else all of them,
     /// for the verifier who has chosen `challenge`. It makes no request.
-    pub fn create_proof(
+    pub async fn create_proof(
         &self,
         confirmations: &[PaymentConfirmation],
         ids: &[PaymentId],
@@ -130,12 +130,20 @@ impl Income<'_> {
             return Err(WalletError::from_invalid_argument(detail));
         }
         statements.retain(|signed| ids.is_empty() || ids.contains(&get_id(signed)));
-        if !(statements.iter()).all(|signed| account.owns_address(&signed.statement.address)) {
-            return Err(WalletError::from_invalid_argument(
-                "a confirmation is of a payment to another wallet; after a move, the old wallet proves its own income",
-            ));
-        }
-        IncomeProof::sign(statements, &account.viewing_key, challenge)
+        let tills = self.read_tills().await?;
+        let add_key = |signed: SignedStatement| {
+            find_payee_key(account, &tills, &signed.statement.address).map(|key| (signed, key))
+        };
+        let statements = (statements.into_iter().map(add_key).collect::<Option<_>>()).ok_or_else(|| {
+            WalletError::from_invalid_argument(
+                "a confirmation is of a payment to another wallet, or to a till that this copy has not synced yet; after a move, the old wallet proves its own income",
+            )
+        })?;
+        IncomeProof::sign(statements, challenge)
+    }
+
+    async fn read_tills(&self) -> Result<Vec<Till>> {
+        self.0.context.read_store(|store| store.list_tills()).await
     }
 
     /// Like [`IncomeProof::verify`], through the wallet's gateways.
@@ -196,6 +204,16 @@ async fn verify_proof(
     Ok(VerifiedIncome { payments, total })
 }
 
+/// Returns the key that opens the payments to `address`, if that is one of `account` or of its `tills`.
+fn find_payee_key(account: &Account, tills: &[Till], address: &Address) -> Option<ViewingKey> {
+    let Some(till) = tills.iter().find(|till| till.owner == address.owner) else {
+        return (account.owns_address(address)).then(|| account.viewing_key.clone());
+    };
+    let secret = TillSecret::derive(&account.viewing_key, till.index);
+    (secret.derive_address(account.shard, address.diversifier) == *address)
+        .then(|| secret.derive_local_keys().viewing_key().clone())
+}
+
 /// Returns the last statement of each payment, oldest payment first.
 fn list_distinct_statements(confirmations: &[PaymentConfirmation]) -> Vec<SignedStatement> {
     let statements = confirmations
@@ -215,21 +233,28 @@ fn list_distinct_statements(confirmations: &[PaymentConfirmation]) -> Vec<Signed
         .collect()
 }
 
-/// `payments` are the wallet's live payments to one address, oldest first.
+/// `payments` are the wallet's attempts to pay one address, oldest first.
 fn select_payments(mut payments: Vec<Payment>, ids: &[PaymentId]) -> Result<Vec<Payment>> {
-    payments.retain(|payment| payment.amount > 0);
+    payments.retain(|payment| payment.amount > 0 && (ids.is_empty() || ids.contains(&payment.id)));
+    let (mut selected, others): (Vec<_>, Vec<_>) =
+        payments
+            .into_iter()
+            .partition(|payment| match ids.is_empty() {
+                true => create_disclosure(payment.clone()).is_ok(),
+                false => payment.status.is_live(),
+            });
+    let missing_id = (ids.iter()).find(|&id| selected.iter().all(|payment| payment.id != *id));
+    if selected.is_empty() || missing_id.is_some() {
+        let attempt = (others.iter()).rfind(|other| missing_id.is_none_or(|id| other.id == *id));
+        return Err(attempt.map_or(WalletError::UnknownPayment, |attempt| {
+            WalletError::NotDisclosable {
+                kind: attempt.kind,
+                status: attempt.status,
+            }
+        }));
+    }
     if ids.is_empty() {
-        payments.retain(|payment| create_disclosure(payment.clone()).is_ok());
-        payments.drain(..payments.len().saturating_sub(MAX_INCOME_PAYMENT_COUNT));
-    } else {
-        payments.retain(|payment| ids.contains(&payment.id));
+        selected.drain(..selected.len().saturating_sub(MAX_INCOME_PAYMENT_COUNT));
     }
-    if payments.is_empty()
-        || !ids
-            .iter()
-            .all(|id| payments.iter().any(|payment| payment.id == *id))
-    {
-        return Err(WalletError::UnknownPayment);
-    }
-    check_payment_count(payments.len()).map(|()| payments)
+    check_payment_count(selected.len()).map(|()| selected)
 }

@@ -240,14 +240,14 @@ fn compute_selection_digest<'a>(
 impl IncomeProof {
     /// Each of `statements` must pay an address of `key`.
     pub(super) fn sign(
-        statements: Vec<SignedStatement>,
-        key: &ViewingKey,
+        statements: Vec<(SignedStatement, ViewingKey)>,
         challenge: &str,
     ) -> Result<Self> {
         check_payment_count(statements.len())?;
-        let digest = compute_selection_digest(statements.iter(), challenge)?;
-        let add_signature = |signed: SignedStatement| {
-            let signature = AddressSignature::sign(key, &signed.statement.address, &digest);
+        let digest =
+            compute_selection_digest(statements.iter().map(|(signed, _)| signed), challenge)?;
+        let add_signature = |(signed, key): (SignedStatement, ViewingKey)| {
+            let signature = AddressSignature::sign(&key, &signed.statement.address, &digest);
             (signed, signature)
         };
         Ok(Self(statements.into_iter().map(add_signature).collect()))

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use shardnote_protocol::text::PaymentId;
+use shardnote_protocol::text::{Memo, PaymentId};
 
 use crate::{
     Wallet,
@@ -13,13 +13,11 @@ use crate::{
         finish_pending_transactions, wait_for_payment, wait_until_saved,
     },
     status::PaymentStatus,
-    store::{Store, Successor},
+    store::{Predecessor, Store, Successor},
 };
 
 /// The second round forwards the refunds of the payments that were in transit during the first.
 const MAX_ROUND_COUNT: usize = 2;
-/// What the successor's history shows beside forwarded money.
-const FORWARDING_MEMO: &str = "From your old wallet";
 
 /// Rule MOVE-4: makes `successor` refuse what `payer` has paid as of its last sync.
 pub(super) async fn hand_over_ids(payer: &Payer, successor: &Payer) -> Result<()> {
@@ -44,6 +42,8 @@ pub(super) async fn forward_money(
         is_id_implicit: false,
         ..options.clone()
     };
+    let memo = Predecessor::from_account(&payer.context.account)
+        .format_forwarding_memo(&successor.context.account);
     for round_index in 0..=MAX_ROUND_COUNT {
         if finish_pending_transactions(payer, options).await?.is_stale && !options.allow_delay {
             return Err(payer.context.account.build_stale_error());
@@ -70,7 +70,7 @@ pub(super) async fn forward_money(
             ));
         }
         let ids_in_transit = payer.context.read_store(list_ids_in_transit).await?;
-        let has_paid = forward_balances(wallet, target, options).await?;
+        let has_paid = forward_balances(wallet, target, &memo, options).await?;
         for id in &ids_in_transit {
             wait_for_payment(payer, id, options).await?;
         }
@@ -79,6 +79,18 @@ pub(super) async fn forward_money(
         }
     }
     Ok(())
+}
+
+/// Rule MOVE-5: records in `successor` that it has all ids of `payer`, and tells whether it has. That
+/// needs a saved transaction of a move, without which other copies of `payer` can still pay.
+pub(super) async fn complete_inheritance(payer: &Payer, successor: &Payer) -> Result<bool> {
+    let payments = (payer.context).read_store(|store| store.list_move_payments());
+    if payments.await?.is_empty() {
+        return Ok(false);
+    }
+    let predecessor = Predecessor::from_account(&payer.context.account);
+    let write = move |store: &Store| store.write_predecessor(predecessor, false);
+    successor.context.write_store(write).await.map(|()| true)
 }
 
 fn list_ids_in_transit(store: &Store) -> Result<Vec<PaymentId>> {
@@ -91,6 +103,7 @@ fn list_ids_in_transit(store: &Store) -> Result<Vec<PaymentId>> {
 async fn forward_balances(
     wallet: &Wallet,
     target: &Successor,
+    memo: &Memo,
     options: &PaymentOptions,
 ) -> Result<bool> {
     let generate_id = || (target.state).generate_payment_id(&wallet.payer().context.account);
@@ -120,7 +133,7 @@ async fn forward_balances(
         id: generate_id(),
         payee: target.request.clone(),
         amount: TransferAmount::All,
-        memo: FORWARDING_MEMO.parse().expect("the text fits a memo"),
+        memo: memo.clone(),
     };
     let payment = async {
         let (request, _) = wallet.prepare_transfer(transfer, options).await?;

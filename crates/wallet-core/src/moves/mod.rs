@@ -5,6 +5,7 @@
 
 mod forward;
 mod sources;
+mod wages;
 
 use std::collections::BTreeSet;
 
@@ -17,7 +18,10 @@ use shardnote_protocol::{
     text::PaymentId,
 };
 
-pub use self::sources::IncomeSource;
+pub use self::{
+    sources::IncomeSource,
+    wages::{RefundedWages, RepaidWage},
+};
 use crate::{
     Wallet,
     account::check_shard,
@@ -35,9 +39,12 @@ pub struct MoveReport {
     pub moved: Amount,
     /// What the moves of any copy, a thief's included, have paid to other wallets.
     pub moved_elsewhere: Amount,
-    /// The inherited ids and invoices that a restore of the successor would not refuse, because the
-    /// successor has lacked the fee for saving them. The next call tries again.
+    /// The inherited ids and invoices that the ledger lacks, because the successor has lacked the fee for
+    /// saving them. The next call tries again.
     pub unsaved_id_count: u64,
+    /// Rule MOVE-5: whether the ledger shows the move to every copy of both wallets. Otherwise no fee
+    /// could be paid, and the two are still independent wallets.
+    pub has_moved: bool,
 }
 
 shardnote_protocol::impl_redacted_debug!(MoveReport);
@@ -193,16 +200,17 @@ impl Moves<'_> {
         }
         let successor_payer = successor.payer();
         forward::forward_money(self.0, successor_payer, &target, options).await?;
+        let is_inherited = forward::complete_inheritance(self.0.payer(), successor_payer).await?;
         let unsaved_id_count = forward::save_inherited_ids(successor_payer, options).await?;
         let is_paid_elsewhere = |payment: &Payment| {
             payment.address().is_some()
                 && !is_paid_to(payment, successor)
                 && !is_paid_to(payment, self.0)
         };
+        let moved = (self.sum_moved_amounts(|payment| is_paid_to(payment, successor))).await?;
         Ok(MoveReport {
-            moved: self
-                .sum_moved_amounts(|payment| is_paid_to(payment, successor))
-                .await?,
+            moved,
+            has_moved: is_inherited && (moved.0 > 0 || unsaved_id_count == 0),
             moved_elsewhere: self.sum_moved_amounts(is_paid_elsewhere).await?,
             unsaved_id_count,
         })
@@ -222,6 +230,19 @@ impl Moves<'_> {
     /// them after a move, so the successor must pay those wages, and no others, under a new id.
     pub async fn list_unfinished_payrolls(&self) -> Result<BTreeSet<PaymentId>> {
         (self.0.payer().context.read_store(list_unfinished_payrolls)).await
+    }
+
+    /// Compares the wages that were refunded to this wallet with the payments of `successor`, as of the
+    /// last sync of each.
+    pub async fn list_refunded_wages(&self, successor: &Wallet) -> Result<RefundedWages> {
+        wages::list_refunded_wages(self.0.payer(), successor.payer()).await
+    }
+
+    /// Rule MOVE-6: states that neither this directory nor a new till will be given an order id of a
+    /// wallet that has moved to this one, as of the last sync.
+    pub async fn close_inherited_orders(&self) -> Result<()> {
+        let context = &self.0.payer().context;
+        (context.write_store(|store| store.close_inherited_orders())).await
     }
 
     async fn sum_moved_amounts(&self, is_counted: impl Fn(&Payment) -> bool) -> Result<Amount> {

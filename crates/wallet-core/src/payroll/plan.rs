@@ -130,7 +130,7 @@ pub(crate) async fn plan_payroll(
             outputs: matching.list_due_outputs(store, rows, |_| true)?,
         };
         if work.revision.is_some() || !work.outputs.is_empty() {
-            store.check_id_ownership(id)?;
+            store.check_chosen_id(id)?;
         }
         check_earlier_payments(store, rows, &matching, file.is_id_derived, repay_refunded)?;
         let mut recurring_count = 0;

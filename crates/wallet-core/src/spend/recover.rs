@@ -8,7 +8,7 @@ use shardnote_protocol::amount::Amount;
 use super::{
     ConflictCounter, Payer, PaymentOptions, Quote, finish_pending_transactions, sweep::run_sweeps,
 };
-use crate::error::Result;
+use crate::{error::Result, store::Store};
 
 /// The result of [`crate::Wallet::recover_notes`]. The fields are the keys of its JSON form.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize)]
@@ -30,14 +30,21 @@ pub(crate) async fn recover_notes(
     payer.get_spending_key()?;
     finish_pending_transactions(payer, options).await?;
     let notes = payer.backend.find_untagged_notes(days).await?;
-    let mut transaction_count = 0;
-    for group in notes.chunks(payer.backend.get_max_input_count(0) - 1) {
-        let inputs: Vec<_> = group.iter().map(|&(nullifier, _)| nullifier).collect();
-        let mut conflicts = ConflictCounter::default();
-        while run_sweeps(payer, vec![inputs.clone()], options).await? == 0 {
-            conflicts.record_round(false)?;
-        }
-        transaction_count += 1;
+    let mut inputs: Vec<_> = notes.iter().map(|&(nullifier, _)| nullifier).collect();
+    let (mut transaction_count, mut conflicts) = (0, ConflictCounter::default());
+    while !inputs.is_empty() {
+        // A sweep can take only some of its inputs.
+        let merged_count = run_sweeps(payer, vec![inputs.clone()], options).await?;
+        conflicts.record_round(merged_count > 0)?;
+        transaction_count += merged_count;
+        let list_unspent = move |store: &Store| {
+            let mut unspent = Vec::new();
+            for nullifier in inputs {
+                unspent.extend(store.read_note(nullifier)?.map(|_| nullifier));
+            }
+            Ok(unspent)
+        };
+        inputs = payer.context.read_store(list_unspent).await?;
     }
     Ok(Recovery {
         note_count: notes.len(),

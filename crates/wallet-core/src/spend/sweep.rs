@@ -46,8 +46,10 @@ pub struct Sweeper<'a>(pub(crate) &'a Payer);
 
 impl Sweeper<'_> {
     /// Returns the number of notes that the wallet has once its transactions in progress are saved.
+    /// A light wallet's head of value 0 does not count.
     pub async fn count_notes(&self) -> Result<usize> {
-        Ok(self.0.list_expected_values().await?.len())
+        let values = self.0.list_expected_values().await?;
+        Ok(values.into_iter().filter(|&value| value > 0).count())
     }
 
     /// Syncs and prices [`Self::sweep_notes`].
@@ -61,9 +63,18 @@ impl Sweeper<'_> {
             self.0.list_expected_values().await?,
             self.0.context.genesis().fee,
         );
-        let total = compute_max_total(&values, note_count.get(), fee.0);
-        let sweep_count = count_required_sweeps(&values, total.into(), note_count.get(), fee.0);
-        Ok(Quote::new(sweep_count.unwrap_or(0), fee))
+        let count_sweeps = |values: &[u64]| {
+            let total = compute_max_total(values, note_count.get(), fee.0);
+            count_required_sweeps(values, total.into(), note_count.get(), fee.0).unwrap_or(0)
+        };
+        // A light wallet's head takes an input of each sweep, but only its value can call for one.
+        let mut sorted_values = values.clone();
+        sorted_values.sort_unstable_by_key(|&value| std::cmp::Reverse(value));
+        let sweep_count = match count_sweeps(&sorted_values) {
+            0 => 0,
+            _ => count_sweeps(&values),
+        };
+        Ok(Quote::new(sweep_count, fee))
     }
 
     /// Merges the free notes into at most `note_count`, smallest first, and returns the cost.

@@ -93,12 +93,16 @@ pub(crate) async fn prepare_transfer(
             result => result?,
         }
     }
+    let is_id_implicit = options.is_id_implicit;
     payer
         .context
         .write_store(move |store| {
             check_invoice(store, &output, &id)?;
             if store.read_intent_state(&id, 0)?.is_due() {
-                store.check_id_ownership(&id)?;
+                match is_id_implicit {
+                    true => store.check_id_ownership(&id)?,
+                    false => store.check_chosen_id(&id)?,
+                }
             }
             if (is_amount_fixed || payee.amount.is_some())
                 && store.read_intent_state(&id, 0)?.is_due()

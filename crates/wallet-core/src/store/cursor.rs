@@ -168,9 +168,10 @@ impl ShardStatuses {
         (self.shards.get(usize::from(shard.0))).map_or(0, |status| status.minted_epoch)
     }
 
-    /// Returns how far the reported mint of `shard` is behind the root.
+    /// Returns how far the reported mint of `shard` is behind the root. A shard without a status has
+    /// reported none since the genesis.
     pub fn get_lag_ms(&self, shard: ShardId) -> u64 {
-        (self.shards.get(usize::from(shard.0))).map_or(u64::MAX, |status| {
+        (self.shards.get(usize::from(shard.0))).map_or(self.active_time_ms, |status| {
             status.get_mint_lag_ms(self.active_time_ms)
         })
     }
@@ -259,5 +260,21 @@ impl Store<'_> {
             )?;
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn shard_without_a_status_lags_by_the_active_time() {
+        let statuses = ShardStatuses {
+            epoch: 60,
+            timestamp_ms: 1_000_000,
+            active_time_ms: 60_000,
+            shards: Vec::new(),
+        };
+        assert_eq!(statuses.get_lag_ms(ShardId(2)), 60_000);
     }
 }

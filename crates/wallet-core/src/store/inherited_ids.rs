@@ -1,20 +1,23 @@
-//! Rule MOVE-4: the ids and invoices that the predecessors of a wallet have paid, and their paid orders.
+//! Rule MOVE-4: the ids and invoices that the predecessors of a wallet have paid, and their known orders.
 //!
 //! Locks of two wallets never conflict, so the successor refuses these itself. It saves their digests in
 //! the memos of its own transactions, from which a restore reads them.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
+use borsh::BorshDeserialize;
 use shardnote_protocol::{
     address::Address,
     builder::PlannedOutput,
     digest::Digest,
     encryption::{OutputRole, SentNote},
     keys::Diversifier,
+    request::RequestKind,
     text::{Memo, PaymentId},
+    till::TillSecret,
 };
 
-use super::{MoveState, Store, sql::Blob};
+use super::{MoveState, Predecessor, Store, sql::Blob};
 use crate::{
     error::{Result, WalletError},
     order_tag::{
@@ -29,13 +32,15 @@ use crate::{
 const INHERITANCE_PART_INDEX: u32 = u32::MAX - 3;
 /// The part index in the payer record of an output whose memo starts with an [`OrderKey`].
 const ORDER_KEY_PART_INDEX: u32 = u32::MAX - 4;
+/// The part index in the payer record of an output whose memo starts with a [`Predecessor`].
+const PREDECESSOR_PART_INDEX: u32 = u32::MAX - 5;
 const DIGEST_LENGTH: usize = 8;
 const DIGESTS_PER_MEMO: usize = size_of::<Memo>() / DIGEST_LENGTH;
 
 /// It has no key, so that a successor can pass it on to its own.
 type IdDigest = [u8; DIGEST_LENGTH];
 
-/// The diversifier key of a predecessor. The ledger shows only the tag of a paid order, which derives
+/// The diversifier key of a predecessor or its till. The ledger shows only the tag of a paid order, which derives
 /// from this key and the order's id.
 type OrderKey = [u8; 32];
 
@@ -43,6 +48,7 @@ type OrderKey = [u8; 32];
 pub(crate) struct Inheritance {
     digests: BTreeSet<IdDigest>,
     order_keys: BTreeSet<OrderKey>,
+    predecessors: Vec<Predecessor>,
 }
 
 fn compute_id_digest(id: &PaymentId) -> IdDigest {
@@ -59,11 +65,7 @@ fn compute_invoice_digest(address: &Address) -> IdDigest {
 }
 
 /// Rule REQ-1: 4 bytes of a light wallet's order tag derive from the id, and all of a scan wallet's.
-fn compute_paid_order_digest(
-    key: &OrderKey,
-    diversifier: &Diversifier,
-    is_light: bool,
-) -> IdDigest {
+fn compute_order_digest(key: &OrderKey, diversifier: &Diversifier, is_light: bool) -> IdDigest {
     let tag = get_order_tag(diversifier);
     let id_bytes = if is_light { &tag[..4] } else { &tag[..] };
     let digest = Digest::from_value("shardnote 4 inherited order", &(key, id_bytes));
@@ -79,19 +81,30 @@ impl Store<'_> {
         let sql = "SELECT digest FROM inherited_ids";
         let mut digests =
             BTreeSet::from_iter(self.sql.query_rows(sql, &[], |row| row.get_blob(0))?);
+        let mut insert_order = |key: OrderKey, diversifier: &Diversifier| {
+            order_keys.insert(key);
+            compute_order_digest(&key, diversifier, account.is_light())
+        };
+        for (id, request) in self.list_requests()? {
+            if request.kind == RequestKind::Invoice {
+                digests.insert(insert_order(
+                    own_key,
+                    &account.derive_request_diversifier(&id),
+                ));
+            }
+        }
+        let till_keys = BTreeMap::from_iter(self.list_tills()?.iter().map(|till| {
+            let keys = TillSecret::derive(&account.viewing_key, till.index).derive_local_keys();
+            (till.owner.to_bytes(), keys.viewing_key().diversifier_key)
+        }));
         for payment in self.list_payments()? {
             if payment.direction == Direction::Incoming {
-                // The orders of a till have other keys.
-                if let Some(address) = payment.address()
-                    && !account.is_standing_address(address)
-                    && account.owns_address(address)
-                {
-                    order_keys.insert(own_key);
-                    digests.insert(compute_paid_order_digest(
-                        &own_key,
-                        &address.diversifier,
-                        account.is_light(),
-                    ));
+                if let Some(address) = payment.address() {
+                    let is_own_order =
+                        || !account.is_standing_address(address) && account.owns_address(address);
+                    let key = (till_keys.get(&address.owner.to_bytes()).copied())
+                        .or_else(|| is_own_order().then_some(own_key));
+                    digests.extend(key.map(|key| insert_order(key, &address.diversifier)));
                 }
                 continue;
             }
@@ -109,6 +122,7 @@ impl Store<'_> {
         Ok(Inheritance {
             digests,
             order_keys,
+            predecessors: self.list_predecessors(false)?,
         })
     }
 
@@ -118,6 +132,9 @@ impl Store<'_> {
     }
 
     pub(crate) fn insert_inheritance(&self, inheritance: &Inheritance) -> Result<()> {
+        for &predecessor in &inheritance.predecessors {
+            self.write_predecessor(predecessor, false)?;
+        }
         for key in &inheritance.order_keys {
             let sql = "INSERT OR IGNORE INTO inherited_order_keys VALUES (?1, 0)";
             self.sql.execute_statement(sql, &[&Blob(key)])?;
@@ -127,15 +144,17 @@ impl Store<'_> {
             .try_for_each(|digest| self.sql.execute_statement(sql, &[&Blob(digest)]))
     }
 
-    /// An order key counts as one digest.
+    /// An order key and a predecessor each count as one digest.
     pub(crate) fn count_unsaved_digests(&self) -> Result<u64> {
         self.sql.query_total(
             "SELECT (SELECT COUNT(*) FROM inherited_ids WHERE NOT is_saved)
-                  + (SELECT COUNT(*) FROM inherited_order_keys WHERE NOT is_saved)",
+                  + (SELECT COUNT(*) FROM inherited_order_keys WHERE NOT is_saved)
+                  + (SELECT COUNT(*) FROM predecessors WHERE NOT is_saved)",
         )
     }
 
-    /// Returns the outputs of the next transaction that saves order keys and digests.
+    /// Returns the outputs of the next transaction that saves order keys and digests. Rule MOVE-5: the
+    /// predecessors follow all of those.
     pub(crate) fn plan_digest_outputs(&self) -> Result<Vec<PlannedOutput>> {
         let keys: Vec<OrderKey> = self.sql.query_rows(
             "SELECT order_key FROM inherited_order_keys WHERE NOT is_saved LIMIT ?1",
@@ -157,10 +176,15 @@ impl Store<'_> {
         let key_outputs = (keys.iter()).map(|key| plan_output(ORDER_KEY_PART_INDEX, key));
         let digest_outputs = (digests.chunks(DIGESTS_PER_MEMO))
             .map(|digests| plan_output(INHERITANCE_PART_INDEX, digests.as_flattened()));
-        Ok(key_outputs.chain(digest_outputs).collect())
+        let predecessor_outputs = (self.list_predecessors(true)?.into_iter()).map(|predecessor| {
+            let bytes = borsh::to_vec(&predecessor).expect("a vector accepts every write");
+            plan_output(PREDECESSOR_PART_INDEX, &bytes)
+        });
+        let outputs = key_outputs.chain(digest_outputs).chain(predecessor_outputs);
+        Ok(outputs.take(Operation::MAX_OUTPUT_COUNT).collect())
     }
 
-    /// Records the order key or the digests that `sent`, an output of the wallet's own saved transaction,
+    /// Records the order key, the digests or the predecessor that `sent`, an output of the wallet's own saved transaction,
     /// may hold.
     pub(super) fn record_saved_digests(&self, sent: &SentNote) -> Result<()> {
         let memo = sent.opened.memo.as_bytes();
@@ -177,6 +201,11 @@ impl Store<'_> {
                     .iter()
                     .filter(|&digest| *digest != IdDigest::default()))
                 .try_for_each(|digest| self.sql.execute_statement(sql, &[&Blob(digest)]))
+            }
+            (OutputRole::Padding, PREDECESSOR_PART_INDEX) => {
+                Predecessor::deserialize(&mut memo.as_slice()).map_or(Ok(()), |predecessor| {
+                    self.write_predecessor(predecessor, true)
+                })
             }
             _ => Ok(()),
         }
@@ -195,15 +224,16 @@ impl Store<'_> {
 
     /// Fails if a predecessor has paid the invoice with `address`.
     pub(crate) fn check_invoice_not_inherited(&self, address: &Address) -> Result<()> {
-        self.check_not_inherited(compute_invoice_digest(address))
+        self.check_not_inherited(compute_invoice_digest(address))?;
+        self.check_inheritance_complete()
     }
 
-    /// Fails if a predecessor of either kind has received a payment for its order `id`.
+    /// Fails if a predecessor of either kind is known to have issued the order `id`.
     pub(crate) fn check_order_not_inherited(&self, id: &PaymentId) -> Result<()> {
         for key in self.list_order_keys()? {
             let diversifier = derive_id_diversifier(&key, self.account.genesis.id(), id);
             for is_light in [false, true] {
-                self.check_not_inherited(compute_paid_order_digest(&key, &diversifier, is_light))?;
+                self.check_not_inherited(compute_order_digest(&key, &diversifier, is_light))?;
             }
         }
         Ok(())

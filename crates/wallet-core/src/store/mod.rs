@@ -19,6 +19,7 @@ mod payroll_files;
 mod payroll_registrations;
 mod payroll_revisions;
 mod payroll_state;
+mod predecessors;
 mod refunds;
 mod requests;
 mod rescan;
@@ -51,6 +52,7 @@ pub(crate) use self::{
     payroll_files::FileDigests,
     payroll_registrations::{derive_registration_id, format_payroll_id},
     payroll_state::{PayrollHistory, PayrollVersion},
+    predecessors::Predecessor,
     successor::Successor,
     wages::match_wages,
 };

@@ -82,6 +82,9 @@ impl Store<'_> {
         {
             self.insert_own_lookup_key(lookup_key)?;
         }
+        if payment.direction == Direction::Incoming {
+            self.record_forwarding_memo(&payment.memo)?;
+        }
         let id = (payment.direction != Direction::Incoming).then_some(Blob(&payment.id));
         self.sql.execute_statement(
             "DELETE FROM payments WHERE id = ?1 AND part_index = ?2 AND +status = 'failed'",
@@ -162,9 +165,14 @@ impl Store<'_> {
         address: &Address,
         direction: Direction,
     ) -> Result<Vec<Payment>> {
-        let mut payments = self.select_by_address("address = ?1", &Blob(address), direction)?;
+        let mut payments = self.list_by_address(address, direction)?;
         payments.retain(|payment| payment.status.is_live());
         Ok(payments)
+    }
+
+    /// Returns the payments in `direction` to `address`, in any status.
+    pub fn list_by_address(&self, address: &Address, direction: Direction) -> Result<Vec<Payment>> {
+        self.select_by_address("address = ?1", &Blob(address), direction)
     }
 
     /// Returns the payments in `direction`, in any status, to the addresses whose order tag has the

@@ -13,3 +13,12 @@ CREATE TABLE inherited_ids (digest BLOB PRIMARY KEY, is_saved INTEGER NOT NULL) 
 
 -- The keys with which earlier wallets derived the tags of their paid orders (rule MOVE-4).
 CREATE TABLE inherited_order_keys (order_key BLOB PRIMARY KEY, is_saved INTEGER NOT NULL) STRICT, WITHOUT ROWID;
+
+-- The wallets that have moved to this one (rules MOVE-5 and MOVE-6). `is_inherited` is 1 once this
+-- directory has all their digests, and `is_saved` once the ledger shows the row to every copy.
+CREATE TABLE predecessors (
+    tag BLOB PRIMARY KEY,
+    is_inherited INTEGER NOT NULL,
+    is_saved INTEGER NOT NULL,
+    are_orders_closed INTEGER NOT NULL DEFAULT 0
+) STRICT, WITHOUT ROWID;

@@ -1,0 +1,127 @@
+//! Rules MOVE-5 and MOVE-6: the wallets that have moved to this one, and what it cannot know of them.
+//!
+//! The forwarded money names its predecessor, so every copy that can spend it knows of the move. The
+//! successor's last record then states that the ledger has all digests of that predecessor.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use shardnote_protocol::{
+    digest::derive_secret,
+    text::{Memo, PaymentId},
+};
+
+use super::{MoveState, Store, sql::Blob};
+use crate::{
+    account::Account,
+    error::{Result, WalletError},
+};
+
+const FORWARDING_MEMO_PREFIX: &str = "From your old wallet ";
+
+type PredecessorTag = [u8; 4];
+
+/// A wallet that has moved to this one, directly or through others.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Predecessor {
+    tag: PredecessorTag,
+    /// Whether the successor has all its digests.
+    is_inherited: bool,
+}
+
+impl Predecessor {
+    /// Returns the record that completes the move of `account`.
+    pub fn from_account(account: &Account) -> Self {
+        let parts = [&account.viewing_key.outgoing_key[..]];
+        Self {
+            tag: *derive_secret("shardnote 4 predecessor tag", &parts),
+            is_inherited: true,
+        }
+    }
+
+    /// Returns the memo of the money that is forwarded to `successor`. Without its MAC, any payer could
+    /// make `successor` wait for the end of a move.
+    pub fn format_forwarding_memo(self, successor: &Account) -> Memo {
+        let parts = [&successor.viewing_key.outgoing_key[..], &self.tag];
+        let mac = derive_secret::<8>("shardnote 4 forwarding memo", &parts);
+        let (tag, mac) = (hex::encode(self.tag), hex::encode(*mac));
+        (format!("{FORWARDING_MEMO_PREFIX}{tag}{mac}").parse()).expect("45 bytes fit a memo")
+    }
+
+    fn from_forwarding_memo(memo: &Memo, successor: &Account) -> Option<Self> {
+        let digits = (memo.as_bytes()).strip_prefix(FORWARDING_MEMO_PREFIX.as_bytes())?;
+        let mut tag = PredecessorTag::default();
+        hex::decode_to_slice(digits.get(..2 * tag.len())?, &mut tag).ok()?;
+        let predecessor = Self {
+            tag,
+            is_inherited: false,
+        };
+        (predecessor.format_forwarding_memo(successor) == *memo).then_some(predecessor)
+    }
+}
+
+impl Store<'_> {
+    /// Returns the incomplete ones first, so that a restore reads them first.
+    pub(super) fn list_predecessors(&self, is_unsaved_only: bool) -> Result<Vec<Predecessor>> {
+        self.sql.query_rows(
+            "SELECT tag, is_inherited FROM predecessors WHERE NOT (?1 AND is_saved) ORDER BY is_inherited",
+            &[&u8::from(is_unsaved_only)],
+            |row| {
+                Ok(Predecessor {
+                    tag: row.get_blob(0)?,
+                    is_inherited: row.get::<u8>(1)? != 0,
+                })
+            },
+        )
+    }
+
+    /// A row only advances: by `is_inherited`, and then by `is_saved`.
+    pub(crate) fn write_predecessor(&self, predecessor: Predecessor, is_saved: bool) -> Result<()> {
+        self.sql.execute_statement(
+            "INSERT INTO predecessors (tag, is_inherited, is_saved) VALUES (?1, ?2, ?3)
+             ON CONFLICT DO UPDATE SET is_inherited = ?2, is_saved = ?3
+             WHERE (?2, ?3) > (is_inherited, is_saved)",
+            &[
+                &Blob(predecessor.tag),
+                &u8::from(predecessor.is_inherited),
+                &u8::from(is_saved),
+            ],
+        )
+    }
+
+    /// Records the predecessor that has forwarded the incoming payment with `memo`, if one has.
+    pub(super) fn record_forwarding_memo(&self, memo: &Memo) -> Result<()> {
+        Predecessor::from_forwarding_memo(memo, self.account)
+            .map_or(Ok(()), |found| self.write_predecessor(found, true))
+    }
+
+    /// Rule MOVE-5: fails while this copy may lack an id or invoice that a predecessor has paid.
+    pub(crate) fn check_inheritance_complete(&self) -> Result<()> {
+        let sql = "SELECT 1 FROM predecessors WHERE NOT is_inherited";
+        match self.sql.has_row(sql, &[])? {
+            true => Err(WalletError::MoveIncomplete),
+            false => Ok(()),
+        }
+    }
+
+    /// Like [`Self::check_id_ownership`], for an id that was not just generated.
+    pub(crate) fn check_chosen_id(&self, id: &PaymentId) -> Result<()> {
+        self.check_id_ownership(id)?;
+        match MoveState::from_payment_id(self.account, id) {
+            Some(_) => Ok(()),
+            None => self.check_inheritance_complete(),
+        }
+    }
+
+    /// Rule MOVE-6: fails while any order id may be that of a predecessor's unpaid invoice. No ledger
+    /// shows those, and any copy or till of the predecessor can have issued one.
+    pub(crate) fn check_inherited_orders_closed(&self) -> Result<()> {
+        let sql = "SELECT 1 FROM predecessors WHERE NOT are_orders_closed";
+        match self.sql.has_row(sql, &[])? {
+            true => Err(WalletError::InheritedOrdersOpen),
+            false => Ok(()),
+        }
+    }
+
+    pub(crate) fn close_inherited_orders(&self) -> Result<()> {
+        (self.sql).execute_statement("UPDATE predecessors SET are_orders_closed = 1", &[])
+    }
+}
