@@ -6,7 +6,6 @@ Models that tested or fixed the product found these.
 |---|---|
 | A node's memory grows by about 0.5 MiB with each restart within its process | Twice, with a preloaded library |
 | Repeating a light request takes over 25 s with 1 of 4 gateways paused | Once |
-| A new gateway cannot read a stopped zone's pruned blocks, because its restarted nodes serve no head | By reading |
 | A wiped node whose file lacks changes of all 9 other seats finds no peer. The current file ends that | On real processes |
 | Cancelling a payment that is pending in this directory and has reached no node blocks its notes for up to 120 epochs. `cancel` on another copy ends that | On real processes |
 | `"new_sale": true` gets 503 from a scan wallet's `serve` that has lost all gateways | On real processes |

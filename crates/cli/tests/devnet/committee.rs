@@ -313,6 +313,9 @@ fn four_changes_without_a_restart_invalidate_no_block() {
 }
 
 /// Known issue: no node announces its address, so each of the two dials the other's old one.
+///
+/// Trigger: Two nodes of a committee move to new addresses.
+/// Effect: They find each other only with a current network file.
 #[test]
 #[should_panic(expected = "the moved nodes are not connected")]
 fn two_moved_nodes_connect_without_a_current_network_file() {

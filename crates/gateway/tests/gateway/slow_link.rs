@@ -135,6 +135,9 @@ async fn late_and_large_blocks_arrive_on_several_connections() {
 }
 
 /// Known issue: the gateway cannot tell a limit on each connection from one on the whole link.
+///
+/// Trigger: A gateway is far behind, on a link that limits each connection.
+/// Effect: It downloads most of the backlog on one connection.
 #[tokio::test]
 #[should_panic(expected = "one connection carried most blocks")]
 async fn a_backlog_arrives_on_several_connections_if_each_is_limited() {

@@ -67,6 +67,9 @@ async fn request_times_do_not_depend_on_duration_of_scan() {
 }
 
 /// Known issue: no finite pause hides every duration, and these two round to different pauses.
+///
+/// Trigger: A wallet's scan is slow.
+/// Effect: The times of its requests can show its gateway that it was paid.
 #[tokio::test]
 #[should_panic(expected = "the request times show the duration of the scan")]
 async fn request_times_do_not_depend_on_duration_of_slow_scan() {
@@ -105,6 +108,9 @@ async fn compare_request_times(write_durations_ms: [u64; 2]) {
 
 /// Known issue: a gateway that serves nothing after the payment's block looks like an outage, during
 /// which a same-shard payment must return.
+///
+/// Trigger: A gateway serves nothing after a payment's block.
+/// Effect: The times of the payer's requests can show that it paid across shards.
 #[tokio::test]
 #[should_panic(expected = "the wait shows the destination")]
 async fn withholding_gateway_does_not_learn_the_destination() {
