@@ -8,6 +8,8 @@ import contextlib
 import http.client
 import json
 import pathlib
+import re
+import socket
 import subprocess
 import sys
 import time
@@ -32,13 +34,16 @@ class Client:
     def check_schema(self, value, schema):
         if "$ref" in schema:
             schema = self.document["components"]["schemas"][schema["$ref"].rsplit("/")[-1]]
+        if "oneOf" in schema:
+            [member] = [member for member in schema["oneOf"] if (member.get("type") == "null") == (value is None)]
+            return self.check_schema(value, member)
         if "enum" in schema:
             assert value in schema["enum"], (value, schema)
             return
         names = schema["type"] if isinstance(schema["type"], list) else [schema["type"]]
         assert type(value) in [JSON_TYPES[name] for name in names], (value, schema)
         if isinstance(value, dict):
-            assert set(schema["required"]) <= set(value) <= set(schema["properties"]), (value, schema)
+            assert set(schema.get("required", [])) <= set(value) <= set(schema["properties"]), (value, schema)
             for key, member in value.items():
                 self.check_schema(member, schema["properties"][key])
         elif isinstance(value, list):
@@ -48,7 +53,7 @@ class Client:
     def call(self, method, template, body=None, key=None, query="", expected_status=200, headers=None):
         """`key` is the idempotency key of a POST, and the id in the path of a GET."""
         key_header = {"Idempotency-Key": key} if key and method == "POST" else {}
-        response = self.open_response(method, template.format(id=key) + query, body, {**key_header, **(headers or {})})
+        response = self.open_response(method, template.format(id=key, name=key) + query, body, {**key_header, **(headers or {})})
         value = json.load(response)
         assert response.status == expected_status, (template, response.status, value)
         responses = self.document["paths"][template][method.lower()]["responses"]
@@ -181,6 +186,88 @@ def check_cancellation(customer, shop, address):
     assert [(event["kind"], event["is_refund"]) for event in events[-2:]] == [("cancellation", False), ("private", False)]
 
 
+def create_token(executable, directory, name, scopes):
+    """Returns the headers of a request with a new token."""
+    command = [executable, "wallet", "--dir", directory, "token", "create", name, "--scope", scopes]
+    return {"Authorization": "Bearer " + subprocess.check_output(command, text=True).strip()}
+
+
+def list_operations(client):
+    """Returns the scopes of each path and method."""
+    return {
+        (path, method): {scope for requirement in operation["security"] for scope in requirement["token"]}
+        for path, methods in client.document["paths"].items()
+        for method, operation in methods.items()
+    }
+
+
+def check_scopes(client, headers_by_scope):
+    """Every operation refuses each token that lacks its scopes."""
+    operations = list_operations(client)
+    assert [operation for operation, scopes in operations.items() if not scopes] == [("/health", "get")]
+    assert client.call("GET", "/health", headers={"Authorization": ""}) == {"status": "ok"}
+    callers = [({scope}, headers) for scope, headers in headers_by_scope.items()] + [({"invoice", "read", "spend"}, {})]
+    for (path, method), scopes in operations.items():
+        if scopes:
+            client.call(method.upper(), path, key="x", headers={"Authorization": ""}, expected_status=401)
+        for headers in [headers for token_scopes, headers in callers if scopes and not scopes & token_scopes]:
+            assert client.call(method.upper(), path, key="x", headers=headers, expected_status=403)["error_code"] == "forbidden"
+    # A web shop's token reaches only the invoices whose ids it knows.
+    for (path, method), scopes in operations.items():
+        assert "invoice" not in scopes or re.fullmatch(r"post /v1/requests|\w+ /v1/requests/\{id\}(/cancel)?", f"{method} {path}"), path
+        assert "read" not in scopes or method == "get", path
+
+
+def check_administration(client, directory, admin):
+    for scope in ["spend", "approve", "admin"]:
+        client.call("POST", "/v1/tokens", {"name": "wide", "scopes": ["read", scope]}, headers=admin, expected_status=403)
+    for name, scopes, expected_status in [("", ["read"], 400), ("a/b", ["read"], 400), ("a", [], 400), ("read", ["read"], 409)]:
+        client.call("POST", "/v1/tokens", {"name": name, "scopes": scopes}, headers=admin, expected_status=expected_status)
+    token = client.call("POST", "/v1/tokens", {"name": "books", "scopes": ["read"]}, headers=admin)["token"]
+    reader = {"Authorization": f"Bearer {token}"}
+    assert token not in json.dumps(client.call("GET", "/v1/tokens", headers=admin))
+    for path in pathlib.Path(directory).glob("api.sqlite*"):
+        assert token[-64:].encode() not in path.read_bytes() and path.stat().st_mode & 0o077 == 0
+    events = client.open_stream(reader)
+    [_] = {client.call("POST", "/v1/tokens/{name}/revoke", key="books", headers=admin)["revoked_at_ms"] for _ in range(2)}
+    client.call("GET", "/v1/balance", headers=reader, expected_status=401)
+    assert list(events), "the stream ends after the stored payments"
+
+    with socket.create_server(("127.0.0.1", 0)) as receiver:
+        terms = {"name": "shop", "url": f"http://127.0.0.1:{receiver.getsockname()[1]}/", "events": ["invoice.paid"]}
+        [secret] = {client.call("POST", "/v1/webhooks", terms, headers=admin)["secret"] for _ in range(2)}
+        client.call("POST", "/v1/webhooks", terms | {"events": ["payment.received"]}, headers=admin, expected_status=409)
+        assert secret not in json.dumps(client.call("GET", "/v1/webhooks", headers=admin))
+        client.call("POST", "/v1/webhooks/{name}/retry", key="shop", headers=admin)
+        for expected_status in [200, 404]:
+            client.call("DELETE", "/v1/webhooks/{name}", key="shop", headers=admin, expected_status=expected_status)
+
+
+def check_approvals(customer, shop, address, approver):
+    """Both servers have the limit 0, so every operation that spends must wait for an approval."""
+    payment = {"to": address, "amount": "1.00"}
+    requests = [
+        (customer, "/v1/payments", "limited-payment", payment),
+        (customer, "/v1/payments", "limited-balance", {"to": address, "all": True}),
+        (customer, "/v1/payments/{id}/cancel", "limited-cancellation", None),
+        (customer, "/v1/payrolls", "limited-payroll", {"payments": [payment]}),
+    ]
+    spending_paths = {path for (path, method), scopes in list_operations(shop).items() if "spend" in scopes and method != "get"}
+    assert {path for _, path, _, _ in requests} == spending_paths, "each operation that spends needs a row in `requests`"
+    balances = [client.call("GET", "/v1/balance")["private"] for client in [customer, shop]]
+    refusals = [client.pay(path, key, body, 403) for client, path, key, body in requests]
+    assert all(refusal["error_code"] == "approval_required" for refusal in refusals), refusals
+    # What is paid costs nothing again.
+    assert customer.call("POST", "/v1/payments/{id}/cancel", key="rent")["status"] == "cancelled"
+    approval_id = refusals[0]["approval_id"]
+    assert customer.call("GET", "/v1/approvals", headers=approver)["approvals"][0]["id"] == approval_id
+    assert customer.call("GET", "/v1/approvals/{id}", key=approval_id)["payees"] == [payment | {"memo": ""}]
+    for action, status in [("approve", "approved"), ("reject", "rejected")]:
+        assert customer.call("POST", f"/v1/approvals/{{id}}/{action}", key=approval_id, headers=approver)["status"] == status
+    assert customer.pay("/v1/payments", "limited-payment", payment, 403)["error_code"] == "approval_rejected"
+    assert [client.call("GET", "/v1/balance")["private"] for client in [customer, shop]] == balances
+
+
 def main(executable, customer_directory, shop_directory):
     with serve_wallet(executable, customer_directory) as customer:
         with serve_wallet(executable, shop_directory, "--sweep-above", "8") as shop:
@@ -188,8 +275,16 @@ def main(executable, customer_directory, shop_directory):
             check_refusals(customer, address)
             check_payroll_and_sweep(customer, shop, address, check_invoice(customer, shop))
             check_cancellation(customer, shop, address)
-    operations = {(path, method) for path, methods in shop.document["paths"].items() for method in methods}
-    assert customer.used_operations | shop.used_operations == operations
+            scopes = ["invoice", "read", "spend", "approve", "admin"]
+            headers_by_scope = {scope: create_token(executable, shop_directory, scope, scope) for scope in scopes}
+            check_scopes(shop, headers_by_scope)
+            check_administration(shop, shop_directory, headers_by_scope["admin"])
+    used_operations = customer.used_operations | shop.used_operations
+    approver = create_token(executable, customer_directory, "approver", "approve")
+    with serve_wallet(executable, customer_directory, "--approval-above", "0") as customer:
+        with serve_wallet(executable, shop_directory, "--approval-above", "0", "--sweep-above", "0") as shop:
+            check_approvals(customer, shop, address, approver)
+    assert used_operations | customer.used_operations | shop.used_operations == set(list_operations(shop))
 
 
 if __name__ == "__main__":

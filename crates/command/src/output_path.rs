@@ -10,7 +10,8 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 
 const WALLET_DATABASE_NAME: &str = "wallet.sqlite";
-/// The entries of a wallet's directory, apart from its database and SQLite's files beside it.
+const API_DATABASE_NAME: &str = "api.sqlite";
+/// The entries of a wallet's directory, apart from its databases and SQLite's files beside them.
 const WALLET_ENTRY_NAMES: [&str; 4] = ["api-token", "locks", "parameters", "payroll.lock"];
 const SQLITE_HEADER: &[u8; 16] = b"SQLite format 3\0";
 
@@ -55,7 +56,9 @@ fn is_wallet_file(path: &Path) -> bool {
 
 fn is_wallet_entry(path: &Path) -> bool {
     let name = path.file_name().unwrap_or_default().to_string_lossy();
-    (name.starts_with(WALLET_DATABASE_NAME) || WALLET_ENTRY_NAMES.contains(&&*name))
+    (name.starts_with(WALLET_DATABASE_NAME)
+        || name.starts_with(API_DATABASE_NAME)
+        || WALLET_ENTRY_NAMES.contains(&&*name))
         && path.with_file_name(WALLET_DATABASE_NAME).exists()
 }
 

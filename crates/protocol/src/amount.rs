@@ -9,6 +9,15 @@ const MINOR_UNITS_PER_UNIT: u64 = 100;
 /// A value in minor units that parses from and prints as a decimal with 2 places.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(try_from = "String", into = "String")]
+#[cfg_attr(
+    feature = "openapi",
+    derive(utoipa::ToSchema),
+    schema(
+        value_type = String,
+        pattern = r"^[0-9]+(\.[0-9]{1,2})?$",
+        description = "A decimal; never a JSON number"
+    )
+)]
 pub struct Amount(pub u64);
 
 crate::impl_redacted_debug!(Amount);

@@ -220,13 +220,13 @@ impl JournalReader {
 
     /// Reads one batch, or up to its first invalid field, and returns whether it is valid.
     fn read_batch(&mut self) -> io::Result<bool> {
-        if self.read_integer(1)? != START_TAG.into() {
+        if self.read_integer(1)? != u64::from(START_TAG) {
             return Ok(false);
         }
         let item_count = self.read_integer(4)?;
         self.read_bytes(size_of::<SeqNo>() as u64)?;
         for _ in 0..item_count {
-            if self.read_integer(1)? != ITEM_TAG.into() {
+            if self.read_integer(1)? != u64::from(ITEM_TAG) {
                 return Ok(false);
             }
             // The value type, the compression, which is always off, and the keyspace id.
@@ -239,7 +239,7 @@ impl JournalReader {
             self.read_bytes(key_length + value_length)?;
         }
         let checksum = xxh3_64(&self.batch[START_SIZE..]);
-        if self.read_integer(1)? != END_TAG.into() {
+        if self.read_integer(1)? != u64::from(END_TAG) {
             return Ok(false);
         }
         let stored_checksum = self.read_integer(8)?;

@@ -122,7 +122,7 @@ fn ingestion_loads_sorted_keys_or_nothing() {
             ingest([1, 2, 2]),
             Err(StoreError::UnsortedKeys { entry_index: 2 })
         );
-        assert_eq!(list_keys(store), []);
+        assert!(list_keys(store).is_empty());
         ingest([1, 2, 3]).unwrap();
         assert_eq!(list_keys(store), [1, 2, 3]);
     });

@@ -2,6 +2,7 @@
 
 use serde::Serialize;
 use shardnote_protocol::{address::Address, amount::Amount, text::PaymentId};
+use utoipa::ToSchema;
 
 use crate::{
     error::Result,
@@ -13,7 +14,8 @@ use crate::{
 };
 
 /// A [`crate::Payment`] in text form. The fields are the keys of its JSON form.
-#[derive(Clone, PartialEq, Eq, Serialize)]
+#[derive(Clone, PartialEq, Eq, Serialize, ToSchema)]
+#[schema(as = HistoryEntryFields)]
 pub struct HistoryEntry {
     /// Increases within one wallet directory. An incoming entry keeps its number and never
     /// changes; an own payment gets a new number when it is saved.

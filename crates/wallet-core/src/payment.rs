@@ -15,6 +15,7 @@ use shardnote_protocol::{
     text::{Memo, PaymentId},
     transaction::Effects,
 };
+use utoipa::ToSchema;
 
 use crate::{
     account::Account,
@@ -92,7 +93,8 @@ pub enum StatusEvent {
 }
 
 /// What the wallet holds, assuming that its pending transactions will be saved.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, ToSchema)]
+#[schema(as = Balances)]
 pub struct Balance {
     pub private: Amount,
     pub clear: Amount,

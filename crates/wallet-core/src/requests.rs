@@ -9,6 +9,7 @@ use shardnote_protocol::{
     request::{PaymentUri, RequestKind, TAG_PERIOD_MS},
     text::{Memo, PaymentId},
 };
+use utoipa::ToSchema;
 
 use crate::{
     backend::Backend,
@@ -47,7 +48,8 @@ pub(crate) enum IdOrigin {
 }
 
 /// A request as of the last sync. The fields are the keys of its JSON form.
-#[derive(Clone, PartialEq, Eq, Serialize)]
+#[derive(Clone, PartialEq, Eq, Serialize, ToSchema)]
+#[schema(as = Request)]
 pub struct RequestEntry {
     pub id: String,
     pub uri: String,

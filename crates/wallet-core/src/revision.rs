@@ -21,7 +21,8 @@ pub const RECORD_PART_INDEX: u32 = u32::MAX - 2;
 pub const RECORD_MEMO_RANGE: std::ops::Range<usize> = 8..56;
 
 /// Identifies the multiset of a payroll's wages. Computing it requires the viewing key.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, utoipa::ToSchema)]
+#[schema(value_type = String)]
 pub struct PlanDigest([u8; 16]);
 
 /// How a revision relates to its predecessor.

@@ -1,15 +1,19 @@
 //! The statuses and kinds of payments and requests.
 
-use std::fmt;
+use std::{borrow::Cow, fmt};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Serialize, Serializer};
+use utoipa::{
+    PartialSchema, ToSchema,
+    openapi::{Object, RefOr, Schema, Type},
+};
 
 /// Defines an enum whose variants have one name in JSON, messages and the database.
 macro_rules! define_named_enum {
-    ($(#[$doc:meta])* $name:ident { $($(#[$variant_doc:meta])* $variant:ident = $text:literal,)+ }) => {
+    ($(#[$doc:meta])* $name:ident { $($(#[$variant_doc:meta])* $variant:ident = $text:tt,)+ }) => {
+        #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, ToSchema)]
         $(#[$doc])*
-        #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
         pub enum $name {
             $($(#[$variant_doc])* #[serde(rename = $text)] $variant,)+
         }
@@ -24,6 +28,7 @@ macro_rules! define_named_enum {
 
 define_named_enum! {
     /// How far a payment has come.
+    #[schema(as = Status)]
     PaymentStatus {
         /// Stored in the wallet, but in no certified block. Its inputs are locked.
         Pending = "pending",
@@ -148,6 +153,36 @@ impl Serialize for PaymentState {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         serializer.collect_str(self)
     }
+}
+
+impl PartialSchema for PaymentState {
+    fn schema() -> RefOr<Schema> {
+        use PaymentStatus::{Failed, Pending, Refunded, Saved, Settled};
+        let states = [
+            Self::Preparing,
+            Self::Unknown,
+            Self::Incomplete,
+            Self::Conflict,
+            Self::Cancelled,
+        ];
+        let stored_states = [Pending, Saved, Settled, Refunded, Failed].map(Self::Stored);
+        build_enum_schema(states.iter().chain(&stored_states).map(Self::to_string)).into()
+    }
+}
+
+impl ToSchema for PaymentState {
+    fn name() -> Cow<'static, str> {
+        "State".into()
+    }
+}
+
+/// Returns the JSON schema of a string that is one of `names`.
+pub(crate) fn build_enum_schema(names: impl IntoIterator<Item = impl Into<String>>) -> Object {
+    let names = names.into_iter().map(Into::<String>::into);
+    Object::builder()
+        .schema_type(Type::String)
+        .enum_values(Some(names))
+        .build()
 }
 
 impl PaymentStatus {

@@ -14,12 +14,22 @@ macro_rules! define_error_codes {
 }
 
 define_error_codes! {
+    APPROVAL_REJECTED = "approval_rejected"
+        "HTTP 403: the approval `approval_id` of this request was rejected.",
+    APPROVAL_REQUIRED = "approval_required"
+        "HTTP 403: the request exceeds `--approval-above`. Repeat it after another token has approved `approval_id`.",
+    CONFLICT = "conflict"
+        "HTTP 409: the name of a token or webhook is taken, or an approval is rejected or has expired.",
+    FORBIDDEN = "forbidden"
+        "HTTP 403: the token lacks the operation's scope, or would approve its own request.",
+    INTERNAL = "internal"
+        "HTTP 500: the server cannot read or write `api.sqlite`.",
     INVALID_REQUEST = "invalid_request"
         "HTTP 400 or 405: the method, a header, the query or the body is invalid.",
     NOT_CONFIRMED = "not_confirmed"
         "The prompt of `send --confirm` was declined. If an earlier command has used the id, `status` is that payment's.",
     NOT_FOUND = "not_found"
-        "HTTP 404: the path does not exist.",
+        "HTTP 404: the path, token, webhook or approval does not exist.",
     PAYMENT_FAILED = "payment_failed"
         "The transaction expired or lost its inputs, and cost nothing. Repeat the command, or `cancel` its id.",
     PAYMENT_REFUNDED = "payment_refunded"
@@ -27,9 +37,9 @@ define_error_codes! {
     TOO_LARGE = "too_large"
         "HTTP 413: the body exceeds its limit.",
     UNAUTHORIZED = "unauthorized"
-        "HTTP 401: the bearer token is missing or wrong.",
+        "HTTP 401: the bearer token is missing, wrong or revoked.",
     UNAVAILABLE = "unavailable"
-        "HTTP 503: too many requests are in progress, or the first sync has not succeeded.",
+        "HTTP 503: too many requests are in progress or wait for approval, or the first sync has not succeeded.",
     WAGES_UNPAID = "wages_unpaid"
         "Wages of the run were refunded or failed. Repeating the payroll pays only those.",
 }
@@ -41,9 +51,9 @@ pub(super) fn get_error_class(kind: ErrorKind) -> (StatusCode, &'static str) {
         ErrorKind::InsufficientFunds => (StatusCode::PAYMENT_REQUIRED, "insufficient_funds"),
         ErrorKind::ViewOnly => (StatusCode::FORBIDDEN, "view_only"),
         ErrorKind::NotFound => (StatusCode::NOT_FOUND, NOT_FOUND),
-        ErrorKind::Conflict => (StatusCode::CONFLICT, "conflict"),
+        ErrorKind::Conflict => (StatusCode::CONFLICT, CONFLICT),
         ErrorKind::Unavailable => (StatusCode::SERVICE_UNAVAILABLE, UNAVAILABLE),
-        ErrorKind::Internal => (StatusCode::INTERNAL_SERVER_ERROR, "internal"),
+        ErrorKind::Internal => (StatusCode::INTERNAL_SERVER_ERROR, INTERNAL),
     }
 }
 

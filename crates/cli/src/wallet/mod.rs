@@ -122,8 +122,14 @@ enum Action {
     ProveIncome(income::ProveArguments),
     /// Move all money to another shard or a new mnemonic; repeat it to forward later income
     Move(moves::MoveArguments),
-    /// Serve the wallet's HTTP/JSON API on loopback
+    /// Serve the wallet's HTTP/JSON API
     Serve(serve::ServeArguments),
+    /// Manage the API's tokens, each of which has its own scopes
+    #[command(subcommand)]
+    Token(serve::TokenAction),
+    /// Manage the webhooks that `serve` calls
+    #[command(subcommand)]
+    Webhook(serve::WebhookAction),
 }
 
 impl WalletCommand {
@@ -192,6 +198,16 @@ impl WalletCommand {
                     arguments.prove_income(&open_wallet().await?).await
                 }
                 Action::Move(arguments) => arguments.move_wallet(location).await,
+                Action::Token(action) => {
+                    // The passphrase shows that the user owns the wallet.
+                    open_wallet_or_till().await?;
+                    action.run_action(&location.directory).await
+                }
+                Action::Webhook(action) => {
+                    action
+                        .run_action(&open_wallet_or_till().await?, &location.directory)
+                        .await
+                }
                 Action::Serve(arguments) => {
                     arguments
                         .serve_wallet(open_wallet_or_till().await?, &location.directory)

@@ -2,35 +2,53 @@
 
 use std::convert::Infallible;
 
+use serde::Serialize;
 use shardnote_command::output::print_progress;
 use shardnote_wallet::{SyncState, Wallet, WalletError};
 use tokio::sync::watch;
+use utoipa::ToSchema;
 
 use super::messages::STALE_WARNING;
 
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
-enum Condition {
+/// `stale`: newer payments may be missing. `disconnected`: no gateway answers. `locked`: another
+/// process blocks the wallet's database.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, ToSchema)]
+#[serde(rename_all = "lowercase")]
+#[schema(as = HealthStatus)]
+pub(super) enum Condition {
     #[default]
+    Starting,
+    #[serde(rename = "ok")]
     Current,
     Stale,
     Disconnected,
     Locked,
 }
 
+#[derive(Clone, Copy, Default)]
+pub(super) struct PollStatus {
+    /// Whether any poll has succeeded (rule TILL-3).
+    pub has_synced: bool,
+    pub condition: Condition,
+}
+
 /// Prints one line for each change of the wallet's condition.
-#[derive(Default)]
 struct ChainPoller(Condition);
 
-/// Polls until the wallet itself fails. After each poll it sends whether any has succeeded (rule TILL-3).
+/// Polls until the wallet itself fails. It sends a status after each poll.
 pub(super) async fn follow_chain(
     wallet: &Wallet,
-    poll_sender: watch::Sender<bool>,
+    poll_sender: watch::Sender<PollStatus>,
 ) -> Result<Infallible, WalletError> {
-    let (_polling, mut poller) = (wallet.begin_polling(), ChainPoller::default());
+    let (_polling, mut poller) = (wallet.begin_polling(), ChainPoller(Condition::Current));
     loop {
         let result = wallet.poll_chain().await;
-        poll_sender.send_modify(|has_synced| *has_synced |= result.is_ok());
+        let has_synced = poll_sender.borrow().has_synced || result.is_ok();
         poller.report_poll(result)?;
+        poll_sender.send_replace(PollStatus {
+            has_synced,
+            condition: poller.0,
+        });
     }
 }
 
@@ -61,7 +79,7 @@ mod tests {
 
     #[test]
     fn polling_outlasts_a_locked_database_but_not_a_full_disk() {
-        let mut poller = ChainPoller::default();
+        let mut poller = ChainPoller(Condition::Current);
         assert!(poller.report_poll(Err(WalletError::DatabaseLocked)).is_ok());
         assert!(poller.report_poll(Err(WalletError::DiskFull)).is_err());
     }

@@ -23,7 +23,10 @@ use shardnote_wallet::{
 use tokio::sync::watch;
 
 use super::{
-    account::sync_or_read_stored_state, messages, poller::follow_chain, results::build_report,
+    account::sync_or_read_stored_state,
+    messages,
+    poller::{PollStatus, follow_chain},
+    results::build_report,
 };
 
 #[derive(Args)]
@@ -241,7 +244,7 @@ pub(super) async fn watch_payments(wallet: &Wallet) -> Result<Report> {
         (wallet.list_history(query).await?.last()).map_or(0, |entry| entry.sequence);
     print_progress("Watching for payments; press Ctrl-C to stop.");
     let mut payment_count = 0;
-    let (poll_sender, mut poll_receiver) = watch::channel(false);
+    let (poll_sender, mut poll_receiver) = watch::channel(PollStatus::default());
     let print_payments = async {
         loop {
             poll_receiver.changed().await?;

@@ -11,6 +11,7 @@ use shardnote_wallet::{
     PaymentStatus, PayrollPlan, PayrollRevision, PlanDigest, Quote, SyncState, UnpaidWage,
     WageResult, Wallet, WalletError,
 };
+use utoipa::ToSchema;
 
 use super::{
     error_codes,
@@ -18,10 +19,10 @@ use super::{
 };
 
 /// Why a command or a request failed.
-#[derive(Serialize)]
+#[derive(Serialize, ToSchema)]
 pub(super) struct Failure {
     pub error: String,
-    /// See [`WalletError::code`].
+    /// The cause. docs/errors.md lists all.
     pub error_code: &'static str,
     /// For `payroll_changed`, the newest revision.
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -32,7 +33,7 @@ pub(super) struct Failure {
 }
 
 /// How new the wallet's state is, and what needs its user's attention.
-#[derive(Serialize)]
+#[derive(Serialize, ToSchema)]
 pub(super) struct SyncResult {
     pub height: u64,
     /// Equals `height`.
@@ -44,11 +45,13 @@ pub(super) struct SyncResult {
     pub unpaid_wages: Vec<UnpaidWage>,
     #[serde(skip)]
     pub has_moved: bool,
+    /// Only a command has one.
     #[serde(flatten)]
+    #[schema(ignore)]
     pub failure: Option<Failure>,
 }
 
-#[derive(Serialize)]
+#[derive(Serialize, ToSchema)]
 pub(super) struct BalanceResult {
     #[serde(flatten)]
     pub balance: Balance,
@@ -56,7 +59,8 @@ pub(super) struct BalanceResult {
     pub sync: SyncResult,
 }
 
-#[derive(Serialize)]
+#[derive(Serialize, ToSchema)]
+#[schema(as = PaymentOutcome)]
 pub(super) struct PaymentResult {
     pub id: String,
     pub status: PaymentState,
@@ -69,7 +73,8 @@ pub(super) struct PaymentResult {
 }
 
 /// The answer to a lookup of a payment id.
-#[derive(Serialize)]
+#[derive(Serialize, ToSchema)]
+#[schema(as = PaymentParts)]
 pub(super) struct LookupResult {
     pub id: String,
     /// Always `outgoing`: the answer covers no request and no incoming payment with the same id.
@@ -86,7 +91,8 @@ pub(super) struct LookupResult {
     pub parts: Vec<PartResult>,
 }
 
-#[derive(Serialize)]
+#[derive(Serialize, ToSchema)]
+#[schema(as = PaymentPart)]
 pub(super) struct PartResult {
     pub part_index: u32,
     pub to: Option<String>,
@@ -94,7 +100,8 @@ pub(super) struct PartResult {
     pub status: PaymentStatus,
 }
 
-#[derive(Serialize)]
+#[derive(Serialize, ToSchema)]
+#[schema(as = Payroll)]
 pub(super) struct PayrollResult {
     pub id: String,
     pub payments: Vec<WageResult>,

@@ -32,7 +32,7 @@ fn read_bytes(contents: &[u8], options: &ReadOptions) -> Result<Vec<(u8, u64)>, 
     }
     assert_eq!(
         payroll.total,
-        payroll.rows.iter().map(|row| row.amount).sum()
+        payroll.rows.iter().map(|row| row.amount).sum::<u64>()
     );
     Ok(payroll
         .rows

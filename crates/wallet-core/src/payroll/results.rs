@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use serde::{Serialize, Serializer};
 use shardnote_protocol::{address::Address, amount::Amount, text::PaymentId};
+use utoipa::{ToSchema, openapi::Object};
 
 use super::{matching::Matching, plan::PayrollPlan};
 use crate::{
@@ -12,12 +13,13 @@ use crate::{
     payment::Payee,
     revision::PlanDigest,
     spreadsheet::{escape_text, format_csv},
-    status::PaymentStatus,
+    status::{PaymentStatus, build_enum_schema},
     store::{PayrollVersion, Store},
 };
 
 /// The state of one wage. The fields are the keys of its JSON form.
-#[derive(Clone, PartialEq, Eq, Serialize)]
+#[derive(Clone, PartialEq, Eq, Serialize, ToSchema)]
+#[schema(as = Wage)]
 pub struct WageResult {
     pub line: u64,
     /// The address, abbreviated if the payee is a light wallet.
@@ -26,6 +28,7 @@ pub struct WageResult {
     pub memo: String,
     /// `None`, written as `unpaid`, until a transaction is stored, and after it has failed.
     #[serde(serialize_with = "serialize_status")]
+    #[schema(schema_with = build_status_schema)]
     pub status: Option<PaymentStatus>,
     /// Whether the wage was refunded, and then marked as paid in another way.
     pub paid_otherwise: bool,
@@ -34,7 +37,7 @@ pub struct WageResult {
 }
 
 /// A refunded wage that is still due. The fields are the keys of its JSON form.
-#[derive(Clone, PartialEq, Eq, Serialize)]
+#[derive(Clone, PartialEq, Eq, Serialize, ToSchema)]
 pub struct UnpaidWage {
     /// That of its payroll.
     pub id: String,
@@ -48,7 +51,7 @@ pub struct UnpaidWage {
 }
 
 /// The newest revision of a payroll. The fields are the keys of its JSON form.
-#[derive(Clone, Copy, PartialEq, Eq, Serialize)]
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, ToSchema)]
 pub struct PayrollRevision {
     /// It is 0 for a payroll of release 0.3.0 or earlier, which has no `total` and no `plan_digest`.
     pub revision: u32,
@@ -71,6 +74,10 @@ impl WageResult {
 
 fn format_status(status: Option<PaymentStatus>) -> String {
     status.map_or_else(|| "unpaid".into(), |status| status.to_string())
+}
+
+fn build_status_schema() -> Object {
+    build_enum_schema(["unpaid", "pending", "saved", "settled", "refunded"])
 }
 
 fn serialize_status<S: Serializer>(

@@ -4,6 +4,7 @@ use std::{convert::Infallible, num::NonZeroUsize, sync::Arc};
 
 use serde::Serialize;
 use shardnote_protocol::{amount::Amount, note::Nullifier};
+use utoipa::ToSchema;
 
 use super::{
     ConflictCounter, Payer, PaymentEvent, PaymentOptions, batch::run_concurrently,
@@ -25,7 +26,7 @@ const MIN_BACKGROUND_GROUP_SIZE: usize = 5;
 const SWEEP_INTERVAL_EPOCH_COUNT: u32 = 10;
 
 /// What an operation costs at most, unless other payments use the wallet's notes meanwhile.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, ToSchema)]
 pub struct Quote {
     /// Sweeps and splits included.
     pub transaction_count: usize,

@@ -1,6 +1,7 @@
 //! Rule FENCE-4: what an answer from the store covers.
 
 use serde::Serialize;
+use utoipa::ToSchema;
 
 use super::Store;
 use crate::{error::Result, payment::Payment};
@@ -16,7 +17,7 @@ pub struct SyncState {
 }
 
 /// What a status covers, and whether it can change. The fields are keys of the status's JSON form.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, ToSchema)]
 pub struct Finality {
     /// The status includes everything up to the home shard's block with this height.
     pub as_of: u64,

@@ -1,6 +1,6 @@
 //! Every failure is an HTTP status with `{"code", "error", "error_code"}`.
 
-use std::fmt::Display;
+use std::fmt::{self, Display};
 
 use axum::{
     Json,
@@ -8,29 +8,72 @@ use axum::{
     http::StatusCode,
     response::{IntoResponse, Response},
 };
-use serde_json::json;
+use serde::Serialize;
 use shardnote_wallet::WalletError;
+use utoipa::ToSchema;
 
 use crate::wallet::{error_codes, messages::remove_rule_ids, results::Failure};
 
 pub(super) struct HttpError {
     status: StatusCode,
+    body: Box<ErrorBody>,
+}
+
+#[derive(Serialize, ToSchema)]
+#[schema(as = Error)]
+pub(super) struct ErrorBody {
+    /// The class of the error.
     code: &'static str,
-    failure: Box<Failure>,
+    /// The approval that the request waits for, or that was rejected.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    approval_id: Option<String>,
+    #[serde(flatten)]
+    failure: Failure,
 }
 
 impl HttpError {
     pub fn new(status: StatusCode, code: &'static str, message: impl Display) -> Self {
-        Self {
-            status,
+        let failure = Failure {
+            error: remove_rule_ids(&message.to_string()),
+            error_code: code,
+            newest_revision: None,
+            payment: None,
+        };
+        Self::from_failure(status, code, failure)
+    }
+
+    fn from_failure(status: StatusCode, code: &'static str, failure: Failure) -> Self {
+        let body = Box::new(ErrorBody {
             code,
-            failure: Box::new(Failure {
-                error: remove_rule_ids(&message.to_string()),
-                error_code: code,
-                newest_revision: None,
-                payment: None,
-            }),
-        }
+            approval_id: None,
+            failure,
+        });
+        Self { status, body }
+    }
+
+    pub fn not_found(message: impl Display) -> Self {
+        Self::new(StatusCode::NOT_FOUND, error_codes::NOT_FOUND, message)
+    }
+
+    pub fn forbidden(message: impl Display) -> Self {
+        Self::new(StatusCode::FORBIDDEN, error_codes::FORBIDDEN, message)
+    }
+
+    pub fn conflict(message: impl Display) -> Self {
+        Self::new(StatusCode::CONFLICT, error_codes::CONFLICT, message)
+    }
+
+    pub fn unavailable(message: impl Display) -> Self {
+        Self::new(
+            StatusCode::SERVICE_UNAVAILABLE,
+            error_codes::UNAVAILABLE,
+            message,
+        )
+    }
+
+    pub fn with_approval_id(mut self, approval_id: String) -> Self {
+        self.body.approval_id = Some(approval_id);
+        self
     }
 
     /// Returns a function that attributes an error to the field or header `name`.
@@ -45,11 +88,23 @@ impl HttpError {
     }
 }
 
+impl Display for HttpError {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(&self.body.failure.error)
+    }
+}
+
+impl fmt::Debug for HttpError {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(self.body.failure.error_code)
+    }
+}
+
+impl std::error::Error for HttpError {}
+
 impl IntoResponse for HttpError {
     fn into_response(self) -> Response {
-        let mut json = json!(self.failure);
-        json["code"] = json!(self.code);
-        (self.status, Json(json)).into_response()
+        (self.status, Json(self.body)).into_response()
     }
 }
 
@@ -79,10 +134,16 @@ impl From<PathRejection> for HttpError {
 impl From<WalletError> for HttpError {
     fn from(error: WalletError) -> Self {
         let (status, code) = error_codes::get_error_class(error.kind());
-        Self {
-            status,
-            code,
-            failure: Box::new(Failure::new(&error)),
-        }
+        Self::from_failure(status, code, Failure::new(&error))
+    }
+}
+
+impl From<rusqlite::Error> for HttpError {
+    fn from(error: rusqlite::Error) -> Self {
+        Self::new(
+            StatusCode::INTERNAL_SERVER_ERROR,
+            error_codes::INTERNAL,
+            format!("cannot use {}: {error}", super::database::FILE_NAME),
+        )
     }
 }

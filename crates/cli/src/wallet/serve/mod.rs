@@ -1,40 +1,73 @@
-//! `serve`: the wallet's HTTP/JSON API, which `openapi.json` specifies.
+//! `serve`: the wallet's HTTP/JSON API. `docs/integration.md` describes it, and `/openapi.json` specifies it.
 
+mod approvals;
+mod commands;
+mod database;
+mod document;
 mod error;
+mod extract;
+mod router;
 mod routes;
+mod service;
+mod tokens;
+mod webhooks;
 
-use std::{env, net::SocketAddr, path::Path};
+use std::{
+    env,
+    net::SocketAddr,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use rand::RngExt;
 use serde_json::json;
-use shardnote_api::server::{Limits, ServerOptions, TokenCheck, serve_router};
+use shardnote_api::server::{Limits, ServerOptions, TlsFiles, serve_router};
 use shardnote_command::{
     files::{read_text, write_wallet_file},
     output::{Report, print_progress},
     wait_for_signal,
 };
+use shardnote_protocol::amount::Amount;
 use shardnote_wallet::Wallet;
 use tokio::{net::TcpListener, sync::watch};
 
-use super::poller::follow_chain;
+pub(super) use self::commands::{TokenAction, WebhookAction};
+use self::{
+    database::Database,
+    service::Service,
+    tokens::{Authenticator, WALLET_TOKEN_NAME},
+};
+use super::poller::{PollStatus, follow_chain};
 
 const TOKEN_VARIABLE: &str = "SHARDNOTE_API_TOKEN";
-const TOKEN_FILE_NAME: &str = "api-token";
-/// For the database and the connections to gateways.
-const RESERVED_DESCRIPTOR_COUNT: u64 = 128;
+/// For the databases, and the connections to gateways and to the receivers of webhooks.
+const RESERVED_DESCRIPTOR_COUNT: u64 = 256;
 const MIN_TOKEN_BYTE_COUNT: usize = 16;
 
 #[derive(Args)]
 pub(super) struct ServeArguments {
-    /// A loopback address; port 0 picks a free port
+    /// A loopback address, or any address with TLS; port 0 picks a free port
     #[arg(
         long = "listen",
         value_name = "IP:PORT",
         default_value = "127.0.0.1:8650"
     )]
     listen_address: SocketAddr,
+    /// Serve TLS 1.3 with the certificate chain in this PEM file
+    #[arg(long, value_name = "FILE", requires = "tls_key")]
+    tls_certificate: Option<PathBuf>,
+    /// The PEM file of the certificate's private key
+    #[arg(long, value_name = "FILE", requires = "tls_certificate")]
+    tls_key: Option<PathBuf>,
+    /// Require a second token's approval for whatever would make the API spend more than this in 24 hours
+    #[arg(
+        long = "approval-above",
+        value_name = "AMOUNT",
+        allow_hyphen_values = true
+    )]
+    approval_limit: Option<Amount>,
     /// Merge notes in the background once there are more than this many; 0 never does [default: 64, or
     /// 0 for a light wallet, because a sweep shows the gateways that it was paid often]
     #[arg(long = "sweep-above", value_name = "COUNT")]
@@ -44,24 +77,48 @@ pub(super) struct ServeArguments {
 impl ServeArguments {
     pub async fn serve_wallet(self, wallet: Wallet, directory: &Path) -> Result<Report> {
         let address = self.listen_address;
+        let tls_acceptor = (self.tls_certificate.zip(self.tls_key))
+            .map(|(certificate_file, key_file)| {
+                TlsFiles {
+                    certificate_file,
+                    key_file,
+                }
+                .load_acceptor()
+            })
+            .transpose()?;
         ensure!(
-            address.ip().is_loopback(),
-            "--listen={address} is not a loopback address; the API has no TLS, so reach it from other machines through a TLS proxy or a tunnel"
+            address.ip().is_loopback() || tls_acceptor.is_some(),
+            "--listen={address} is not a loopback address, so it needs --tls-certificate and --tls-key"
         );
-        let token = load_token(directory)?;
+        let database = Database::open(directory)?;
+        let authenticator = Arc::new(Authenticator::new(&database, &load_token(directory)?)?);
         let listener = (TcpListener::bind(address).await)
             .with_context(|| format!("cannot listen on {address}"))?;
-        let (poll_sender, mut poll_receiver) = watch::channel(false);
-        let token_check = routes::create_token_check(&token);
-        let router =
-            routes::build_router(wallet.clone(), token_check.clone(), poll_receiver.clone());
-        let url = format!("http://{}", listener.local_addr()?);
+        let scheme = if tls_acceptor.is_some() {
+            "https"
+        } else {
+            "http"
+        };
+        let url = format!("{scheme}://{}", listener.local_addr()?);
+        let options = ServerOptions {
+            tls_acceptor,
+            ..build_server_options(Arc::clone(&authenticator))
+        };
+        let (poll_sender, mut poll_receiver) = watch::channel(PollStatus::default());
+        let service = Service::new(
+            wallet.clone(),
+            database,
+            authenticator,
+            self.approval_limit,
+            poll_receiver.clone(),
+        );
+        let router = router::build_router(service.clone());
         let sweeper = wallet.sweeper();
         let sweeps = async {
             // A script that waits for this line gets 503 only if the first sync has failed.
             drop(poll_receiver.changed().await);
             print_progress(&format!("Listening on {url}"));
-            drop(poll_receiver.wait_for(|has_synced| *has_synced).await);
+            drop(poll_receiver.wait_for(|status| status.has_synced).await);
             let report_error = |error| {
                 print_progress(&format!(
                     "warning: the background sweep will be repeated: {error}"
@@ -73,22 +130,25 @@ impl ServeArguments {
         };
         // Every payment is stored before it is submitted, so stopping at any point is safe.
         tokio::select! {
-            never = serve_router(listener, router, build_server_options(token_check)) => match never {},
+            never = serve_router(listener, router, options) => match never {},
             Err(error) = follow_chain(&wallet, poll_sender) => return Err(error.into()),
             never = sweeps => match never {},
+            never = webhooks::deliver_webhooks(service) => match never {},
             result = wait_for_signal() => result.map(drop)?,
         }
         Ok(Report::new(json!({ "url": url }), ""))
     }
 }
 
-/// All clients share the loopback address, and each route has its own, lower limit for the body.
-fn build_server_options(token_check: TokenCheck) -> ServerOptions {
+/// Many clients can share one address, and each route has its own, lower limit for the body.
+fn build_server_options(authenticator: Arc<Authenticator>) -> ServerOptions {
     let limits = Limits::for_bulk_clients();
     ServerOptions {
         max_request_bytes: Some(limits.client_max_buffered_bytes as usize),
         limits,
-        token_check: Some(token_check),
+        token_check: Some(Arc::new(move |headers| {
+            matches!(authenticator.find_caller(headers), Ok(Some(_)))
+        })),
         reserved_descriptor_count: RESERVED_DESCRIPTOR_COUNT,
         ..ServerOptions::default()
     }
@@ -96,7 +156,7 @@ fn build_server_options(token_check: TokenCheck) -> ServerOptions {
 
 /// Returns the token of the environment, or that of the wallet, which the first call creates.
 fn load_token(directory: &Path) -> Result<String> {
-    let path = directory.join(TOKEN_FILE_NAME);
+    let path = directory.join(WALLET_TOKEN_NAME);
     let token = match env::var_os(TOKEN_VARIABLE) {
         Some(token) => token.to_string_lossy().into_owned(),
         None => {
@@ -112,28 +172,4 @@ fn load_token(directory: &Path) -> Result<String> {
         "the token in {TOKEN_VARIABLE} or {path:?} must have at least {MIN_TOKEN_BYTE_COUNT} printable ASCII characters and no space"
     );
     Ok(token)
-}
-
-#[cfg(test)]
-mod tests {
-    use serde_json::{Value, json};
-
-    fn assert_integer_formats(value: &Value) {
-        if value["type"] == "integer" || value["type"] == json!(["integer", "null"]) {
-            assert_eq!(value["format"], "int64", "{value}");
-        }
-        let fields = value
-            .as_object()
-            .into_iter()
-            .flat_map(|object| object.values());
-        fields
-            .chain(value.as_array().into_iter().flatten())
-            .for_each(assert_integer_formats);
-    }
-
-    /// Generated clients give an integer without a format 32 bits.
-    #[test]
-    fn every_integer_of_the_openapi_document_has_64_bits() {
-        assert_integer_formats(&serde_json::from_str(include_str!("openapi.json")).unwrap());
-    }
 }

@@ -1,0 +1,187 @@
+//! Payments to one payee, and the lookup and cancellation of any own payment.
+
+use axum::extract::State;
+use serde::Deserialize;
+use shardnote_protocol::{amount::Amount, request::RequestKind, text::PaymentId};
+use shardnote_wallet::{
+    Outcome, PaymentOptions, PaymentState, SyncState, Transfer, TransferAmount, Wallet, WalletError,
+};
+use utoipa::ToSchema;
+use utoipa_axum::routes;
+
+use crate::wallet::{
+    results::{LookupResult, PaymentResult},
+    serve::{
+        approvals::{Spender, Spending, SpendingPayee},
+        error::HttpError,
+        extract::{IdempotencyKey, Json, Path, Query, Reply, WaitQuery, parse_id, parse_memo},
+        router::Api,
+        service::Service,
+        tokens::Scope,
+    },
+};
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct NewPayment {
+    /// A private address or a payment request.
+    to: String,
+    amount: Option<Amount>,
+    /// Sends the whole private balance, less the fees.
+    #[serde(default)]
+    all: bool,
+    /// At most 64 bytes of UTF-8.
+    memo: Option<String>,
+}
+
+pub(super) fn add_routes(api: &mut Api) {
+    api.add_route(&[Scope::Spend], routes!(create_payment));
+    api.add_route(&[Scope::Spend, Scope::Read], routes!(get_payment));
+    api.add_route(&[Scope::Spend], routes!(cancel_payment));
+}
+
+/// Tells whether the ledger has settled or cancelled `id`, so that no request can spend under it.
+async fn is_id_final(wallet: &Wallet, id: &PaymentId) -> Result<bool, WalletError> {
+    match wallet.read_payment(id).await {
+        Ok((state, _)) => Ok(state.is_final()),
+        Err(WalletError::UnknownPayment) => Ok(false),
+        Err(error) => Err(error),
+    }
+}
+
+/// Pays one payee and waits
+///
+/// Check `status`: it is `pending` or `saved` if the wait timed out after 150 epochs. Repeating a
+/// `refunded` or `failed` payment pays again, unless its id is cancelled.
+#[utoipa::path(
+    post,
+    path = "/v1/payments",
+    params(
+        ("Idempotency-Key" = Option<String>, Header, nullable = false,
+            description = "As in the other operations. It is required unless `to` is an invoice, which then gets its default id"),
+        WaitQuery,
+    ),
+    responses((status = 200, body = PaymentResult))
+)]
+async fn create_payment(
+    State(service): State<Service>,
+    spender: Spender,
+    key: Option<IdempotencyKey>,
+    Query(query): Query<WaitQuery>,
+    Json(body): Json<NewPayment>,
+) -> Reply<PaymentResult> {
+    let (wallet, options) = (&service.wallet, query.build_options());
+    let payee = service.parse_payee(&body.to, "to")?;
+    let id = match (key, payee.kind) {
+        (Some(IdempotencyKey(id)), _) => id,
+        (None, RequestKind::Invoice) => wallet.select_payment_id(&payee).await?,
+        // A client that loses the response would never see a random id.
+        (None, _) => return Err(IdempotencyKey::build_missing_error()),
+    };
+    let _active = wallet.begin_payment(&id).await?;
+    let to = payee.to_payee_text(wallet.genesis().id());
+    let transfer = Transfer {
+        id,
+        payee,
+        amount: match (body.amount, body.all) {
+            (Some(_), true) => return Err(HttpError::from_field("all")("it excludes amount")),
+            (Some(amount), false) => TransferAmount::Exact(amount.0),
+            (None, true) => TransferAmount::All,
+            (None, false) => TransferAmount::Requested,
+        },
+        memo: parse_memo(body.memo.clone(), "memo")?.unwrap_or_default(),
+    };
+    let (request, amount) = wallet.prepare_transfer(transfer, &options).await?;
+    let describe_spending = async {
+        // A payment that lacks funds fails here, and uses none of the limit.
+        let quote = wallet.quote_request(&request, amount, &options).await?;
+        let is_final = is_id_final(wallet, &request.id).await?;
+        Ok(Spending {
+            id: request.id.clone(),
+            due_amount: if is_final { Amount(0) } else { amount },
+            fees: quote.fees,
+            is_whole_balance: body.all,
+            payees: vec![SpendingPayee {
+                to,
+                amount,
+                memo: body.memo.unwrap_or_default(),
+            }],
+        })
+    };
+    spender.authorize_spending(describe_spending).await?;
+    let result = match wallet.pay(&request, &options).await {
+        Ok(outcome) => PaymentResult::from_outcome(&outcome),
+        Err(WalletError::WaitTimeout { status, .. }) => PaymentResult {
+            as_of: Some(wallet.read_sync_state().await?.height),
+            ..PaymentResult::new(&request.id, PaymentState::Stored(status))
+        },
+        Err(error) => return Err(error.into()),
+    };
+    // A concurrent payment can reduce the whole balance after its amount was computed.
+    let part = wallet.list_payment_parts(&request.id).await?.pop();
+    Ok(Json(PaymentResult {
+        amount: Some(part.map_or(amount, |part| Amount(part.amount))),
+        ..result
+    }))
+}
+
+/// Returns the latest attempt of each part of an own payment or payroll
+#[utoipa::path(get, path = "/v1/payments/{id}", responses((status = 200, body = LookupResult)))]
+async fn get_payment(
+    State(service): State<Service>,
+    Path(id): Path<String>,
+) -> Reply<LookupResult> {
+    let (wallet, id) = (&service.wallet, parse_id(&id)?);
+    // The wallet has passed no fence since the request arrived.
+    let stored_state = SyncState {
+        is_stale: true,
+        ..wallet.read_sync_state().await?
+    };
+    let mut lookup = LookupResult::read(wallet, &id, stored_state).await;
+    // Rule FENCE-4: only a sync shows that no other copy has paid `id`. A scan wallet's costs no request.
+    let is_sufficient = lookup.as_ref().is_ok_and(|result| {
+        result.finality.is_final || (wallet.is_light() && result.status.outcome() == Outcome::Wait)
+    });
+    if !is_sufficient {
+        let _permit = service.acquire_sync_permit()?;
+        let state = match wallet.sync().await {
+            Err(error) if error.is_gateway_failure() => stored_state,
+            state => state?,
+        };
+        lookup = LookupResult::read(wallet, &id, state).await;
+    }
+    Ok(Json(lookup?))
+}
+
+/// Makes it final, for one fee, that no copy of the wallet pays what is unpaid of a payment or payroll
+///
+/// It first waits for a transaction of the id that is in transit. 409 already_paid: the payee has
+/// the money. 400 incoming_id: the id is that of a request or an incoming payment, which cannot be
+/// cancelled. After any other error the id may still be paid. Repeating the request costs nothing.
+#[utoipa::path(post, path = "/v1/payments/{id}/cancel", responses((status = 200, body = LookupResult)))]
+async fn cancel_payment(
+    State(service): State<Service>,
+    spender: Spender,
+    Path(id): Path<String>,
+) -> Reply<LookupResult> {
+    let (wallet, id) = (&service.wallet, parse_id(&id)?);
+    let describe_spending = async {
+        Ok(Spending {
+            id: id.clone(),
+            due_amount: Amount(0),
+            fees: if is_id_final(wallet, &id).await? {
+                Amount(0)
+            } else {
+                wallet.genesis().fee
+            },
+            is_whole_balance: false,
+            payees: Vec::new(),
+        })
+    };
+    spender.authorize_spending(describe_spending).await?;
+    wallet
+        .cancel_payment(&id, &PaymentOptions::default())
+        .await?;
+    let state = wallet.read_sync_state().await?;
+    Ok(Json(LookupResult::read(wallet, &id, state).await?))
+}

@@ -1,0 +1,119 @@
+//! `/v1/payrolls`.
+
+use axum::extract::{DefaultBodyLimit, State};
+use serde::Deserialize;
+use shardnote_protocol::amount::Amount;
+use shardnote_wallet::{PaymentOptions, Wage, WalletError};
+use utoipa::ToSchema;
+use utoipa_axum::{router::UtoipaMethodRouterExt, routes};
+
+use crate::wallet::{
+    results::PayrollResult,
+    serve::{
+        approvals::{Spender, Spending, SpendingPayee},
+        error::HttpError,
+        extract::{IdempotencyKey, Json, Query, Reply, WaitQuery, parse_memo},
+        router::Api,
+        service::Service,
+        tokens::Scope,
+    },
+};
+
+/// About 100,000 wages.
+const MAX_BODY_SIZE: usize = 32 << 20;
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct NewPayroll {
+    #[schema(min_items = 1)]
+    payments: Vec<NewWage>,
+    #[serde(default)]
+    dry_run: bool,
+    /// Pays refunded wages again, although later payments went to their addresses or had their amounts.
+    #[serde(default)]
+    repay_refunded: bool,
+    /// Replaces this revision, which must be the newest, and withdraws its unpaid wages that `payments` lacks.
+    amends_revision: Option<u32>,
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct NewWage {
+    /// A private address or a payment request.
+    to: String,
+    amount: Amount,
+    /// At most 64 bytes of UTF-8.
+    memo: Option<String>,
+}
+
+pub(super) fn add_routes(api: &mut Api) {
+    let route = routes!(create_payroll).layer(DefaultBodyLimit::max(MAX_BODY_SIZE));
+    api.add_route(&[Scope::Spend], route);
+}
+
+/// Pays each row once and waits
+///
+/// Rows may be reordered or added. Any other change is refused with `payroll_changed` unless
+/// `amends_revision` names the newest revision, and a paid row never changes. If `error` is
+/// present, repeating the request pays no wage twice.
+#[utoipa::path(post, path = "/v1/payrolls", params(IdempotencyKey, WaitQuery), responses((status = 200, body = PayrollResult)))]
+async fn create_payroll(
+    State(service): State<Service>,
+    spender: Spender,
+    IdempotencyKey(id): IdempotencyKey,
+    Query(query): Query<WaitQuery>,
+    Json(body): Json<NewPayroll>,
+) -> Reply<PayrollResult> {
+    let wallet = &service.wallet;
+    let options = PaymentOptions {
+        repay_refunded: body.repay_refunded,
+        amends_revision: body.amends_revision,
+        ..query.build_options()
+    };
+    if wallet.is_till() {
+        return Err(WalletError::TillRestricted.into());
+    }
+    if !body.dry_run && wallet.is_view_only() {
+        return Err(WalletError::ViewOnly.into());
+    }
+    let wages = (body.payments.iter().zip(1..)).map(|(wage, line_number)| {
+        let name = format!("line {line_number}");
+        Ok(Wage {
+            line_number,
+            payee: service.parse_payee(&wage.to, &name)?,
+            amount: wage.amount.0,
+            memo: parse_memo(wage.memo.clone(), &name)?.unwrap_or_default(),
+        })
+    });
+    let wages = wages.collect::<Result<Vec<_>, HttpError>>()?;
+    Wage::check_distinct(&wages)?;
+    let _active = match body.dry_run {
+        true => None,
+        false => Some(wallet.begin_payment(&id).await?),
+    };
+    let plan = wallet.plan_payroll(Some(id), wages, &options).await?;
+    if body.dry_run {
+        return Ok(Json(PayrollResult::read(wallet, &plan).await?));
+    }
+    let describe_spending = async {
+        let payees = (body.payments.into_iter()).map(|wage| SpendingPayee {
+            to: wage.to,
+            amount: wage.amount,
+            memo: wage.memo.unwrap_or_default(),
+        });
+        Ok(Spending {
+            id: plan.id.clone(),
+            due_amount: plan.due_total,
+            fees: plan.quote.fees,
+            is_whole_balance: false,
+            payees: payees.collect(),
+        })
+    };
+    spender.authorize_spending(describe_spending).await?;
+    let outcome = wallet.run_payroll(&plan, &options).await;
+    Ok(Json(
+        PayrollResult::read(wallet, &plan)
+            .await?
+            .with_outcome(outcome),
+    ))
+}
