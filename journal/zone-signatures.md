@@ -1,5 +1,7 @@
 # Zone signatures
 
+Commit 78e8c78 built them, and they were [removed](#the-removal) before any release.
+
 ## The problem
 
 A transfer waited for its zone's consensus. At full size the root cited a zone block 143 ms after its proposal, of a cross-shard p50 of 543 ms.
@@ -64,3 +66,29 @@ seat that had 0.10 cores, and fell behind only at 0.07. So the cause is probably
 with busy loops slowed neither version.
 
 A profile of the old code at 2,500/s is flat: the kernel has 29%, certificates 11% and Poseidon 8%. A block costs about 10 ms, so fewer zone blocks would save most.
+
+## The removal
+
+At full size, statements took a root node from 0.27 to 0.64 cores and a zone node from 0.28 to 0.39. The root's backlog refused transfers without any fault, and the
+cross-shard p50 rose from 648 to 950 ms ([full-size-runs.md](full-size-runs.md)). The table above had shown that cost, and we had judged it against a whole core. A seat that
+the quorum needs may get only a quarter of one.
+
+| Option | Verdict |
+|---|---|
+| Verify no vote after the seventh | It saves 3 of 10 signatures, and none of the 5,120 messages a second (derived) |
+| Verify on other threads | A host that lacks CPU time gains nothing |
+| One signature for all new batches of a seat | Seats sign different sets, so a seal would need 7 sets or Merkle paths for each zone. It is a new format, with as many signatures as 3 zone blocks |
+| **No statements** | **Chosen.** Zone blocks carry every batch anyway. It deletes 2,300 lines, two rules, a format and an RPC |
+
+`shardnote-bench parents --tier root --rate 20000 --interval-ms 125` offers 512 batches a second, without proofs. The builds alternated on 5 cores of a busy machine, at
+optimization level 2. The old nodes had two worker threads and the new ones one, which alone saves about 7%.
+
+| | With statements | Without |
+|---|---|---|
+| Cores of a root node | 0.41; 0.42; 0.41 | 0.15; 0.14; 0.14 |
+| Sealed, p50 in ms | 434; 352; 424 | 92; 91; 91 |
+
+The old latencies come from ten root nodes that nearly saturate the 5 cores. Without statements they start at the zone's block, so they omit the zone's step.
+
+The task for each child chain stays. One later change had relied on statements: a pruned root block cites a zone's statuses again, and must leave out an added
+shard that the zone does not list yet.

@@ -359,12 +359,7 @@ impl<'a> ChainAudit<'a> {
             let batches = (header.zone_summary().into_iter()).flat_map(|summary| &summary.batches);
             batches.map(|batch| (header.chain, Citation::from_batch(batch)))
         });
-        let signed_claims = block.body.statements().iter().flat_map(|signed| {
-            let zone = self.context.genesis.get_parent(signed.statement.chain());
-            let citations = Citation::from_statement(&signed.statement);
-            citations.map(|citation| (zone.unwrap_or(self.chain), citation))
-        });
-        (claims.chain(zone_claims).chain(signed_claims))
+        (claims.chain(zone_claims))
             .filter(|(_, citation)| self.context.is_selected(citation.chain))
             .map(|(claiming_chain, citation)| PendingCitation {
                 chain: citation.chain,

@@ -59,8 +59,6 @@ fn list_cited_heights(block: &Block) -> impl Iterator<Item = (ChainId, u64)> {
     let header = &block.header;
     let certified = (block.body.list_cited_proofs().into_iter())
         .map(|proof| (proof.header.chain, proof.header.height));
-    let signed = (block.body.statements().iter())
-        .map(|signed| (signed.statement.chain(), signed.statement.certified_height));
     let statuses = (header.zone_summary().map(|summary| &summary.shards[..]))
         .or(block.body.root_contents().map(|contents| contents.shards));
     let shards = (statuses.into_iter().flatten())
@@ -77,12 +75,7 @@ fn list_cited_heights(block: &Block) -> impl Iterator<Item = (ChainId, u64)> {
         }
         _ => None,
     };
-    certified
-        .chain(signed)
-        .chain(shards)
-        .chain(zones)
-        .chain(seal)
-        .chain(base)
+    certified.chain(shards).chain(zones).chain(seal).chain(base)
 }
 
 /// Raises `cited_heights` to those of `blocks`.

@@ -45,7 +45,6 @@ use crate::reads::SegmentReader;
 use crate::records::RecordService;
 use crate::relays::{KeyChangeRelay, TableRelay};
 use crate::service::GatewayService;
-use crate::signed_batches::SignedBatches;
 use crate::subscriber::{Subscriber, check_root_record};
 use crate::tables::TableService;
 use crate::trees::Trees;
@@ -216,7 +215,6 @@ impl Settings {
         Ok(ArchiveReader {
             trees: Arc::new(Trees::open(&config.data_directory, archive.clone())?),
             archive,
-            signed_batches: Arc::default(),
             builder: FeedBuilder {
                 network_id: *self.network.genesis.id(),
                 lookup_keys: recovers_tags.then(|| Arc::new(LookupKeyCache::new())),
@@ -250,12 +248,6 @@ impl Assembly {
             operator_key.as_ref(),
             &settings.client_options,
         ));
-        if let Source::Archive(reader) = &source {
-            reader.signed_batches.get_or_init(|| SignedBatches {
-                committees: committees.clone(),
-                runtime: tokio::runtime::Handle::current(),
-            });
-        }
         let chains = config.list_followed_chains(&genesis)?;
         let ledger = Arc::new(Ledger::new(genesis, &chains, source));
         let counters = settings.server_options.counters.clone();

@@ -1,7 +1,7 @@
 //! The reads that only the holder of an archive can answer. Each may block.
 
 use std::ops::Range;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use shardnote_api::ApiError;
@@ -22,7 +22,6 @@ use shardnote_store::ScanLimit;
 
 use crate::archive::Archive;
 use crate::feed::{Batch, FeedBlock, FeedBuilder, list_outputs};
-use crate::signed_batches::SignedBatches;
 use crate::trees::{Trees, find_first_height};
 
 /// Root blocks are small beside the outputs that they decide, so fewer bytes of them fill a segment.
@@ -42,8 +41,6 @@ pub struct ArchiveReader {
     pub archive: Arc<Archive>,
     pub trees: Arc<Trees>,
     pub builder: FeedBuilder,
-    /// Set once the process has its clients of the nodes.
-    pub signed_batches: Arc<OnceLock<SignedBatches>>,
 }
 
 /// A read of one chain.
@@ -241,12 +238,11 @@ impl ArchiveReader {
         Ok(Payload::from_value(&query.answer(self, chain)?))
     }
 
-    /// Reads the outputs of `batch` from its shard, or from its zone if the shard is cut off or has forked.
+    /// Reads the outputs of `batch` from its shard, or from its zone if the shard is cut off.
     fn read_outputs(&self, batch: &BatchHeader) -> Option<Vec<CompactOutput>> {
         let history = self.archive.get_history(ChainId::Shard(batch.source_shard));
         (history
             .read_block(batch.height)
-            .filter(|block| block.header.batch_header() == Some(*batch))
             .as_ref()
             .and_then(list_outputs))
         .or_else(|| self.read_zone_outputs(batch))
@@ -270,10 +266,10 @@ impl ArchiveReader {
         else {
             return None;
         };
-        match (reports.iter()).find(|report| report.proof.header.batch_header() == Some(*batch)) {
-            Some(report) => Some(report.outputs.clone()),
-            None => self.signed_batches.get()?.fetch_outputs(zone, *batch),
-        }
+        let source = (ChainId::Shard(shard), batch.height);
+        let report = (reports.iter())
+            .find(|report| (report.proof.header.chain, report.proof.header.height) == source)?;
+        Some(report.outputs.clone())
     }
 }
 

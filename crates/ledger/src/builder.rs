@@ -17,8 +17,6 @@ use shardnote_protocol::{
     },
     recovery::{RecoveryEntry, RecoveryFields, RecoveryRecord, SignedRecord},
     settlement::BatchHeader,
-    signature_cache::SignatureCache,
-    statement::SignedStatement,
     transaction::Transaction,
 };
 
@@ -76,7 +74,6 @@ pub struct BlockBuilder<'a> {
     tier: TierBuilder<'a>,
     cited: CitedCommitteesBuilder<'a>,
     pub(crate) recovery: RecoveryBuilder<'a>,
-    signatures: Option<&'a SignatureCache>,
     stamp: StampBuilder,
     entries_size: usize,
     max_entries_size: usize,
@@ -213,7 +210,6 @@ impl<'a> BlockBuilder<'a> {
             tier,
             cited: CitedCommitteesBuilder::new(slot, cited.clone()),
             recovery: RecoveryBuilder::new(slot, parent),
-            signatures: None,
             stamp: StampBuilder::new(genesis, header),
             entries_size: 0,
             max_entries_size: MAX_ENTRIES_SIZE,
@@ -224,7 +220,6 @@ impl<'a> BlockBuilder<'a> {
     /// `tracker` that has verified them.
     pub fn use_committees(&mut self, tracker: &'a CommitteeTracker) {
         self.cited.tracker = Some(tracker);
-        self.signatures = Some(tracker.signature_cache());
     }
 
     /// Makes the block full at `max_size` bytes of entries. The first entry always fits, as far as
@@ -385,22 +380,6 @@ impl<'a> BlockBuilder<'a> {
         Ok(())
     }
 
-    /// Adds a shard's block that its zone's seats have signed to a root block, after all reports.
-    pub fn add_statement(&mut self, signed: &Arc<SignedStatement>) -> Result<(), LedgerError> {
-        let statement = &signed.statement;
-        (self.recovery.fields.get_cited_branch(statement.chain())).check_view(statement.view)?;
-        let (genesis, cited) = (self.cited.slot.genesis, self.cited.state.clone());
-        let empty_cache = SignatureCache::default();
-        let cache = self.signatures.unwrap_or(&empty_cache);
-        let verify_approval = |zone| Ok(cited.verify_statement(genesis, zone, signed, cache)?);
-        self.add_entry(get_encoded_size(signed), |tier| match tier {
-            TierBuilder::Root(builder) => Some(builder.add_statement(signed, verify_approval)),
-            _ => None,
-        })?;
-        self.recovery.record_statement(statement);
-        Ok(())
-    }
-
     /// Rule RESTART-1: accepts the record of a cited chain. It must precede the block's other entries.
     pub fn accept_record(&mut self, signed: &SignedRecord) -> Result<(), LedgerError> {
         let signed = self.cited.verify_record(signed)?;
@@ -433,8 +412,7 @@ impl<'a> BlockBuilder<'a> {
                 (reports.iter()).try_for_each(|report| self.add_shard_report(report))
             }
             Body::Root(body) => {
-                (body.reports.iter()).try_for_each(|proof| self.add_zone_report(proof))?;
-                (body.statements.iter()).try_for_each(|signed| self.add_statement(signed))
+                (body.reports.iter()).try_for_each(|proof| self.add_zone_report(proof))
             }
             Body::Pruned(_) => Err(LedgerError::WrongTier { chain: self.chain }),
         }
@@ -505,18 +483,7 @@ pub fn execute_block(
     reader: &dyn StateReader,
     block: &Block,
 ) -> Result<ExecutedBlock, LedgerError> {
-    execute_cached_block(genesis, parent, reader, block, &SignatureCache::default())
-}
-
-/// Like [`execute_block`], without a second verification of the signatures in `cache`.
-pub fn execute_cached_block(
-    genesis: &Genesis,
-    parent: &ChainState,
-    reader: &dyn StateReader,
-    block: &Block,
-    cache: &SignatureCache,
-) -> Result<ExecutedBlock, LedgerError> {
-    let rebuild = || rebuild_block(genesis, parent, reader, block, cache);
+    let rebuild = || rebuild_block(genesis, parent, reader, block);
     execute_under_stamp(genesis, &parent.header, rebuild)
 }
 
@@ -525,11 +492,9 @@ fn rebuild_block(
     parent: &ChainState,
     reader: &dyn StateReader,
     block: &Block,
-    cache: &SignatureCache,
 ) -> Result<ExecutedBlock, LedgerError> {
     let (version, context) = (block.header.version, block.header.context);
     let mut builder = BlockBuilder::with_version(version, genesis, parent, reader, context)?;
-    builder.signatures = Some(cache);
     match block.header.recovery_entry() {
         Some(RecoveryEntry::Own(record)) => builder.apply_record(record)?,
         Some(RecoveryEntry::Accepted(signed)) => builder.accept_record(signed)?,

@@ -18,10 +18,8 @@ use shardnote_protocol::{
     digest::Digest,
     genesis::Genesis,
     header::{BlockVersion, CitedCommitteesDigest},
-    key_change::{ChangeId, Seats, count_changes},
+    key_change::{Seats, count_changes},
     recovery::SignedRecord,
-    signature_cache::SignatureCache,
-    statement::SignedStatement,
 };
 
 use crate::{
@@ -76,24 +74,6 @@ impl CitedCommittees {
     pub fn list_seats(&self) -> impl Iterator<Item = Seats> {
         let legacy_seats = self.legacy.values().map(LegacyCommittee::convert_seats);
         legacy_seats.chain(self.committees.values().cloned())
-    }
-
-    pub fn get_last_change(&self, chain: ChainId) -> Option<ChangeId> {
-        match self.committees.get(&chain) {
-            Some(seats) => seats.last_change(),
-            None => self.legacy.get(&chain)?.convert_seats().last_change(),
-        }
-    }
-
-    /// Rule REPORT-6: the recorded keys of `zone` have signed the statement. Only a report records others.
-    pub fn verify_statement(
-        &self,
-        genesis: &Genesis,
-        zone: ChainId,
-        signed: &SignedStatement,
-        cache: &SignatureCache,
-    ) -> Result<(), CertificateError> {
-        signed.verify(genesis, &self.load_seats(genesis, zone)?, cache)
     }
 
     pub fn compute_digest(&self) -> Option<CitedCommitteesDigest> {

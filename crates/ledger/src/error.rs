@@ -88,8 +88,6 @@ pub enum LedgerError {
         "REPORT-2: the batches of chain={child} do not continue at expected_index={expected_index}"
     )]
     BatchOutOfOrder { child: ChainId, expected_index: u64 },
-    #[error("REPORT-6: the report of chain={child} follows a statement in its block")]
-    LateReport { child: ChainId },
     #[error("REPORT-3: the outputs are not those of the block of shard={shard} at height={height}")]
     OutputsMismatch { shard: ShardId, height: u64 },
     #[error("REPORT-4: the batch of shard={shard} at height={height} has an invalid {field}")]

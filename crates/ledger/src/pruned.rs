@@ -5,10 +5,9 @@ use shardnote_protocol::{
     chain::ChainId,
     digest::Digest,
     genesis::Genesis,
-    header::{BlockVersion, ChildProgress, Header, Seal, ShardStatus, Summary},
+    header::{ChildProgress, Header, Seal, ShardStatus, Summary},
     pruning::{PrunedBody, PrunedRootBody},
     settlement::BatchHeader,
-    statement::ShardStatement,
 };
 
 use crate::{
@@ -37,15 +36,7 @@ impl Citation {
         }
     }
 
-    /// Returns the citations that the signers of `statement` make.
-    pub fn from_statement(statement: &ShardStatement) -> [Self; 2] {
-        [
-            Self::from_batch(&statement.batch_header()),
-            Self::from_status(&statement.status),
-        ]
-    }
-
-    /// Returns [`Self::from_header`] after the citing block is pruned. `None` if `header` is malformed.
+    /// Returns that citation after the citing block is pruned. `None` if `header` is malformed.
     pub fn from_summary(header: &Header) -> Option<Self> {
         match &header.summary {
             Summary::Shard(_) => header.shard_status().as_ref().map(Self::from_status),
@@ -55,7 +46,7 @@ impl Citation {
                     height: header.height,
                     batch_count: summary.batch_count,
                 };
-                Some(Self::from_zone(&progress))
+                Some(Self::from_zone(&progress, &summary.shards))
             }
             Summary::Root(seal) => Some(Self::from_seal(header.height, seal, header)),
         }
@@ -78,11 +69,15 @@ impl Citation {
         }
     }
 
-    fn from_zone(progress: &ChildProgress) -> Self {
+    /// Omits an added shard without a report, because the root lists it before its zone does (rule CONFIG-3).
+    fn from_zone(progress: &ChildProgress, shards: &[ShardStatus]) -> Self {
+        let is_reported =
+            |status: &&ShardStatus| **status != ShardStatus::create_unreported(status.shard);
+        let shards = Vec::from_iter(shards.iter().filter(is_reported));
         Self {
             chain: progress.chain,
             height: progress.height,
-            digest: Digest::from_value("shardnote 1 cited zone", progress),
+            digest: Digest::from_value("shardnote 1 cited zone", &(progress, shards)),
         }
     }
 
@@ -150,7 +145,7 @@ fn rebuild_pruned_block(
             adopt_shard_statuses(genesis, &mut state, &summary.shards, &batches)?
         }
         (PrunedBody::Root(body) | PrunedBody::DecidedRoot(body, _), Summary::Root(_)) => {
-            adopt_zones(genesis, header.version, &mut state, body, &batches)?
+            adopt_zones(genesis, &mut state, body, &batches)?
         }
         _ => {
             return Err(LedgerError::WrongTier {
@@ -267,11 +262,9 @@ fn adopt_shard_statuses(
     Ok(citations)
 }
 
-/// Rules REPORT-1, REPORT-2 and SUPPLY-2 on the root. A status may be from a statement, so it is a citation
-/// of its shard.
+/// Rules REPORT-1, REPORT-2 and SUPPLY-2 on the root.
 fn adopt_zones(
     genesis: &Genesis,
-    version: BlockVersion,
     state: &mut ChainState,
     body: &PrunedRootBody,
     batches: &[BatchHeader],
@@ -283,31 +276,25 @@ fn adopt_zones(
             continue;
         }
         let own_batches = batches.iter().filter(|batch| {
-            version < BlockVersion::V4
-                && genesis.get_parent(ChainId::Shard(batch.source_shard)) == Some(progress.chain)
+            genesis.get_parent(ChainId::Shard(batch.source_shard)) == Some(progress.chain)
         });
-        let child_index = data.check_zone_progress(version, progress, own_batches.count())?;
+        let child_index = data.check_progress(chain, progress, own_batches.count())?;
         data.children[child_index] = *progress;
-        citations.push(Citation::from_zone(progress));
-    }
-    for (recorded, reported) in data.shards.iter_mut().zip(&body.shards) {
-        if reported == recorded {
-            continue;
+        let mut statuses = Vec::new();
+        for (recorded, reported) in data.shards.iter_mut().zip(&body.shards) {
+            let child = ChainId::Shard(recorded.shard);
+            if genesis.get_parent(child) != Some(progress.chain) {
+                continue;
+            }
+            if reported.shard != recorded.shard {
+                let (child, chain) = (ChainId::Shard(reported.shard), progress.chain);
+                return Err(LedgerError::NotAChild { child, chain });
+            }
+            check_shard_supply(genesis, reported)?;
+            *recorded = *reported;
+            statuses.push(*reported);
         }
-        if reported.shard != recorded.shard {
-            let child = ChainId::Shard(reported.shard);
-            return Err(LedgerError::NotAChild { child, chain });
-        }
-        if reported.is_behind(recorded) {
-            return Err(LedgerError::StaleReport {
-                child: ChainId::Shard(reported.shard),
-                height: reported.height,
-                reported_height: recorded.height,
-            });
-        }
-        check_shard_supply(genesis, reported)?;
-        *recorded = *reported;
-        citations.push(Citation::from_status(reported));
+        citations.push(Citation::from_zone(progress, &statuses));
     }
     Ok(citations)
 }

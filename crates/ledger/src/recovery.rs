@@ -8,7 +8,6 @@ use shardnote_protocol::{
         CitedBranch, RecordError, RecordSummary, RecoveryEntry, RecoveryFields, RecoveryRecord,
         SignedRecord,
     },
-    statement::ShardStatement,
 };
 
 use crate::{builder::Slot, state::ChainState};
@@ -63,13 +62,6 @@ impl<'a> RecoveryBuilder<'a> {
         if self.slot.chain == ChainId::Root {
             self.accept_shard_records(&proof.header);
         }
-    }
-
-    /// Records the block of a `statement` that has entered the block.
-    pub fn record_statement(&mut self, statement: &ShardStatement) {
-        let mut branch = self.fields.get_cited_branch(statement.chain());
-        branch.view = branch.view.max(statement.view);
-        self.store_branch(branch);
     }
 
     /// On the root: accepts the records that the zone of `header` has accepted, if they inherit the root's

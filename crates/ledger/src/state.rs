@@ -6,8 +6,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use shardnote_protocol::{
     chain::ChainId,
     digest::Digest,
-    header::{BlockVersion, Header, ShardStatus, compute_state_digest},
-    key_change::{ChangeId, Seats},
+    header::{Header, ShardStatus, compute_state_digest},
+    key_change::Seats,
     tree::Frontier,
 };
 
@@ -94,11 +94,6 @@ impl ChainState {
         self.cited.list_seats()
     }
 
-    /// Rule SEAT-8: returns the last recorded key change of the cited `chain`.
-    pub fn get_cited_change(&self, chain: ChainId) -> Option<ChangeId> {
-        self.cited.get_last_change(chain)
-    }
-
     /// Returns the newest status of each shard below a zone or the root.
     pub fn shard_statuses(&self) -> &[ShardStatus] {
         &self.data.shards
@@ -118,55 +113,26 @@ impl StateData {
         reported: &ChildProgress,
         new_batch_count: usize,
     ) -> Result<usize, LedgerError> {
-        let child_index = self.find_child(chain, reported.chain)?;
-        check_successor(&self.children[child_index], reported, new_batch_count)?;
-        Ok(child_index)
-    }
-
-    /// Like [`Self::check_progress`], in a root block of `version`. From version 4, a report may skip zone
-    /// blocks, so the caller checks the batch order of each shard.
-    pub fn check_zone_progress(
-        &self,
-        version: BlockVersion,
-        reported: &ChildProgress,
-        mut new_batch_count: usize,
-    ) -> Result<usize, LedgerError> {
-        let child_index = self.find_child(ChainId::Root, reported.chain)?;
-        let recorded = &self.children[child_index];
-        if version >= BlockVersion::V4 {
-            let added_count = reported.batch_count.saturating_sub(recorded.batch_count);
-            new_batch_count = new_batch_count.max(added_count as usize);
-        }
-        check_successor(recorded, reported, new_batch_count)?;
-        Ok(child_index)
-    }
-
-    fn find_child(&self, chain: ChainId, child: ChainId) -> Result<usize, LedgerError> {
-        (self.children.iter())
+        let child = reported.chain;
+        let child_index = self
+            .children
+            .iter()
             .position(|progress| progress.chain == child)
-            .ok_or(LedgerError::NotAChild { child, chain })
+            .ok_or(LedgerError::NotAChild { child, chain })?;
+        let recorded = &self.children[child_index];
+        if reported.height <= recorded.height {
+            return Err(LedgerError::StaleReport {
+                child,
+                height: reported.height,
+                reported_height: recorded.height,
+            });
+        }
+        if reported.batch_count != recorded.batch_count + new_batch_count as u64 {
+            return Err(LedgerError::BatchOutOfOrder {
+                child,
+                expected_index: recorded.batch_count,
+            });
+        }
+        Ok(child_index)
     }
-}
-
-/// Rules REPORT-1 and REPORT-2: `reported` is newer than `recorded`, and adds `new_batch_count` batches.
-pub(crate) fn check_successor(
-    recorded: &ChildProgress,
-    reported: &ChildProgress,
-    new_batch_count: usize,
-) -> Result<(), LedgerError> {
-    let child = reported.chain;
-    if reported.height <= recorded.height {
-        return Err(LedgerError::StaleReport {
-            child,
-            height: reported.height,
-            reported_height: recorded.height,
-        });
-    }
-    if reported.batch_count.checked_sub(recorded.batch_count) != Some(new_batch_count as u64) {
-        return Err(LedgerError::BatchOutOfOrder {
-            child,
-            expected_index: recorded.batch_count,
-        });
-    }
-    Ok(())
 }

@@ -3,11 +3,10 @@
 use crate::chain::Head;
 use shardnote_ledger::{
     ChainState, ExecutedBlock, LedgerError, ReadError, StateReader, execute_block,
-    execute_cached_block, execute_pruned_block,
+    execute_pruned_block,
 };
 use shardnote_protocol::{
     block::{Block, Body},
-    committee_tracker::CommitteeTracker,
     genesis::Genesis,
 };
 use std::sync::Arc;
@@ -34,11 +33,10 @@ impl Branch {
     /// Executes a child of the last block. It checks no proof and no clear signature.
     pub fn execute_child(
         &self,
-        committees: &CommitteeTracker,
+        genesis: &Genesis,
         block: &Block,
     ) -> Result<Arc<ExecutedBlock>, LedgerError> {
-        let (genesis, cache) = (committees.genesis(), committees.signature_cache());
-        execute_cached_block(genesis, self.state(), self, block, cache).map(Arc::new)
+        execute_block(genesis, self.state(), self, block).map(Arc::new)
     }
 
     /// Like [`Self::execute_child`], for a final block, which the local history may have pruned.
@@ -48,7 +46,7 @@ impl Branch {
         block: &Block,
     ) -> Result<Arc<ExecutedBlock>, LedgerError> {
         let Body::Pruned(body) = &block.body else {
-            return execute_block(genesis, self.state(), self, block).map(Arc::new);
+            return self.execute_child(genesis, block);
         };
         let (executed, _) = execute_pruned_block(genesis, self.state(), self, &block.header, body)?;
         Ok(Arc::new(executed))

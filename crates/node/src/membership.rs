@@ -8,15 +8,13 @@ use commonware_cryptography::{
 };
 use commonware_utils::ordered::Set;
 use shardnote_protocol::{
-    certificate::Certificate,
     chain::{ChainId, MAX_SHARD_COUNT, ShardId, ZoneId},
     committee_tracker::{CommitteeTracker, KnownChange},
     configuration::MAX_GROWN_CHILD_COUNT,
-    digest::Digest,
     genesis::{COMMITTEE_SIZE, Genesis},
     key_change::{KeyChange, Seats, count_changes},
     network::NetworkError,
-    signature::{self, Signature, SigningKey},
+    signature::{self, SigningKey},
 };
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -227,17 +225,6 @@ impl Membership {
             None => self.committee_keys[usize::from(index)].clone(),
         };
         key == self.private_key.public_key()
-    }
-
-    /// Returns the node's signature for `digest` in a `certificate` of its committee.
-    pub(crate) fn sign_finalize_vote(
-        &self,
-        certificate: &Certificate,
-        digest: &Digest,
-    ) -> Signature {
-        let namespace = certificate.get_finalize_namespace(&self.genesis, self.local_peer.chain);
-        let signature = (self.private_key).sign(&namespace, &certificate.encode_message(digest));
-        Signature(signature[..].try_into().expect("a signature has 64 bytes"))
     }
 
     /// Returns the current key of the peer whose seat has `genesis_key`.

@@ -63,7 +63,6 @@ pub struct ServiceInputs {
     /// Reaches the own, the parent and the child committees.
     pub delivery: Channel,
     pub fence_signer: FenceSigner,
-    pub(crate) membership: Arc<Membership>,
 }
 
 /// A started node. It stops when the task that owns its context ends.
@@ -164,7 +163,6 @@ pub fn start_node<E: Runtime, S, F: Display>(
         worker_count: inputs.worker_count,
         gossip: open_channel(ChannelId::Gossip, committee),
         delivery: open_channel(ChannelId::Delivery, &membership.neighbors),
-        membership: membership.clone(),
         fence_signer: FenceSigner {
             membership: membership.clone(),
             chain: chain.clone(),

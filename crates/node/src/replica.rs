@@ -165,7 +165,6 @@ impl Replica {
                         .attach_outputs(Block::clone(block))
                         .expect("the caller has fetched the outputs");
                 }
-                (self.batches).retain_conflicts(branch.state(), &executed.block.header);
                 branch.blocks.push(executed);
             }
             let certificates = blocks.iter().map(|(_, certificate)| certificate.as_ref());

@@ -76,8 +76,5 @@ impl StepMetrics {
         for proof in block.body.list_cited_proofs() {
             (self.citation).observe_interval(proof.header.context.timestamp_ms, timestamp_ms);
         }
-        for signed in block.body.statements() {
-            (self.citation).observe_interval(signed.statement.status.timestamp_ms, timestamp_ms);
-        }
     }
 }

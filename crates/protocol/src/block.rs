@@ -1,6 +1,5 @@
 //! Blocks and their bodies.
 
-mod root;
 mod zone;
 
 use std::sync::Arc;
@@ -14,7 +13,6 @@ use crate::{
     header::{Header, ShardStatus},
     pruning::PrunedBody,
     settlement::Decision,
-    statement::SignedStatement,
     transaction::{Effects, Transaction},
 };
 
@@ -26,7 +24,7 @@ pub const MAX_ATTACHED_BLOCK_SIZE: usize = 7 << 20;
 pub const MAX_BLOCK_TRANSACTION_COUNT: usize = 2048;
 /// Rule BLOCK-3: the most outputs in a shard block.
 pub const MAX_BATCH_OUTPUT_COUNT: usize = 4096;
-/// Rule BLOCK-3: the most reports in a zone or root block, and the most statements in a root block.
+/// Rule BLOCK-3: the most reports in a zone or root block.
 pub const MAX_BLOCK_REPORT_COUNT: usize = 256;
 /// Rule BLOCK-3: the most decisions in a root block.
 pub const MAX_SEAL_DECISION_COUNT: usize = 4096;
@@ -71,13 +69,11 @@ pub struct ShardReport {
 }
 
 /// The entries of a root block.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct RootBody {
     /// Finalized zone blocks.
     pub reports: Vec<Arc<HeaderProof>>,
-    /// Shard blocks after those of `reports`. Empty below version 4.
-    pub statements: Vec<Arc<SignedStatement>>,
-    /// One for each new batch of `reports` and `statements`, in the order of the receipt tree's new leaves.
+    /// One for each batch of `reports`, in the order of the receipt tree's new leaves.
     pub decisions: Vec<Decision>,
     /// The status of every shard, by index.
     pub shards: Vec<ShardStatus>,
@@ -107,7 +103,7 @@ impl ShardBody {
 impl RootBody {
     pub(crate) fn compute_digests(&self) -> RootBodyDigests {
         RootBodyDigests {
-            reports: self.compute_entries_digest(),
+            reports: Digest::from_value("shardnote 1 zone reports", &self.reports),
             decisions: compute_decisions_digest(&self.decisions),
             shards: compute_statuses_digest(&self.shards),
         }
@@ -156,14 +152,6 @@ impl Body {
             }
             Self::Root(body) => body.reports.iter().map(Arc::as_ref).collect(),
             Self::Pruned(_) => Vec::new(),
-        }
-    }
-
-    /// Returns the statements of a whole root block; other blocks have none.
-    pub fn statements(&self) -> &[Arc<SignedStatement>] {
-        match self {
-            Self::Root(body) => &body.statements,
-            _ => &[],
         }
     }
 

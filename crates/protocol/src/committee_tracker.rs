@@ -25,8 +25,6 @@ use crate::{
     genesis::Genesis,
     header::{BlockVersion, Header},
     key_change::{ChangeId, KeyChange, MAX_KEY_CHANGE_PAGE_SIZE, Seats, count_changes},
-    signature_cache::SignatureCache,
-    statement::SignedStatement,
 };
 use abandoned_views::KnownRecords;
 use history::History;
@@ -38,7 +36,6 @@ pub struct CommitteeTracker {
     genesis: Arc<Genesis>,
     histories: Arc<ChainMap<Mutex<History>>>,
     records: Arc<KnownRecords>,
-    signatures: Arc<SignatureCache>,
 }
 
 impl CommitteeTracker {
@@ -57,7 +54,6 @@ impl CommitteeTracker {
             genesis,
             histories,
             records: Arc::default(),
-            signatures: Arc::default(),
         }
     }
 
@@ -224,36 +220,6 @@ impl CommitteeTracker {
             });
         }
         history.check_signers(certificate, change_count, proof.get_position(chain))
-    }
-
-    /// Rule SEAT-6 for a statement inside a proposed block. It verifies no signature and learns nothing.
-    pub fn check_statement_signers(
-        &self,
-        signed: &SignedStatement,
-    ) -> Result<(), CertificateError> {
-        let shard = signed.statement.chain();
-        // A statement has no height on its zone, and so counts like that zone's newest block.
-        let position = Position {
-            chain: self.genesis.get_parent(shard).unwrap_or(shard),
-            height: 0,
-            is_tip: true,
-            version: BlockVersion::V4,
-        };
-        let change_count = count_changes(signed.approval.last_change);
-        (self.lock_history(position.chain)?).check_signers(&signed.approval, change_count, position)
-    }
-
-    /// Checks the signatures of a statement under the keys that they name, even if those are replaced.
-    pub fn verify_statement(&self, signed: &SignedStatement) -> Result<(), CertificateError> {
-        let shard = signed.statement.chain();
-        let zone = self.genesis.get_parent(shard).unwrap_or(shard);
-        let seats = self.find_seats(zone, signed.approval.last_change)?;
-        signed.verify(&self.genesis, &seats, &self.signatures)
-    }
-
-    /// Returns the signatures of statements that this tracker has verified lately.
-    pub fn signature_cache(&self) -> &SignatureCache {
-        &self.signatures
     }
 
     fn find_seats(

@@ -250,12 +250,6 @@ impl ShardStatus {
         }
     }
 
-    /// Tells whether `other` has more batches, or as many and a greater height. The batches come first,
-    /// because the two may be from different branches of a captured shard.
-    pub fn is_behind(&self, other: &Self) -> bool {
-        (self.batch_count, self.height) < (other.batch_count, other.height)
-    }
-
     /// Returns how far the shard's reported mint is behind the root at `active_time_ms`.
     pub fn get_mint_lag_ms(&self, active_time_ms: u64) -> u64 {
         active_time_ms.saturating_sub(self.minted_active_time_ms)

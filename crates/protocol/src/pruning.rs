@@ -11,7 +11,7 @@ use crate::{
         Block, Body, RootBody, RootBodyDigests, compute_decisions_digest,
         compute_shard_body_digest, compute_statuses_digest,
     },
-    certificate::{CertificateError, Certified, Linked, Segment},
+    certificate::{CertificateError, CertificateVerifier, Certified, Linked, Segment},
     chain::{ChainId, ZoneId},
     committee_tracker::CommitteeTracker,
     digest::Digest,
@@ -257,7 +257,11 @@ impl Pruner {
 
     /// Returns `block` with a pruned body, or `None` if it must stay whole: it has a
     /// transaction or a key change, or an invalid certificate, which is evidence against its committee.
-    pub fn prune_block(&mut self, committees: &CommitteeTracker, block: &Block) -> Option<Block> {
+    pub fn prune_block(
+        &mut self,
+        verifier: &impl CertificateVerifier,
+        block: &Block,
+    ) -> Option<Block> {
         let body = match &block.body {
             Body::Shard(body) => body.transactions.is_empty().then(|| PrunedBody::Shard {
                 evidence_digest: body.compute_evidence_digest(),
@@ -280,9 +284,7 @@ impl Pruner {
         }?;
         let mut proofs = block.body.list_cited_proofs().into_iter();
         let is_valid = body.matches_header(&block.header)
-            && proofs.all(|proof| proof.verify(committees, proof.header.chain).is_ok())
-            && (block.body.statements().iter())
-                .all(|signed| committees.verify_statement(signed).is_ok());
+            && proofs.all(|proof| proof.verify(verifier, proof.header.chain).is_ok());
         is_valid.then(|| Block {
             header: block.header.clone(),
             body: Body::Pruned(body),

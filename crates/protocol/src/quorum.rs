@@ -13,21 +13,6 @@ pub(crate) fn verify_quorum(
     message: &[u8],
     signatures: &[(u8, Signature)],
 ) -> Result<(), CertificateError> {
-    if !verify_all(
-        namespace,
-        message,
-        &list_quorum_signatures(members, signatures)?,
-    ) {
-        return Err(CertificateError::InvalidSignature);
-    }
-    Ok(())
-}
-
-/// Rule CERT-2: returns `signatures` with their keys, if at least 7 distinct `members` have made them.
-pub(crate) fn list_quorum_signatures(
-    members: &[PublicKey],
-    signatures: &[(u8, Signature)],
-) -> Result<Vec<(PublicKey, Signature)>, CertificateError> {
     if signatures.len() < QUORUM_SIZE {
         return Err(CertificateError::InsufficientSigners {
             signer_count: signatures.len(),
@@ -43,5 +28,8 @@ pub(crate) fn list_quorum_signatures(
         entries.push((*member, signature));
         previous_index = Some(signer_index);
     }
-    Ok(entries)
+    if !verify_all(namespace, message, &entries) {
+        return Err(CertificateError::InvalidSignature);
+    }
+    Ok(())
 }

@@ -281,27 +281,21 @@ impl CitedBranch {
         })
     }
 
-    /// Refuses a certificate of the old branch. The view of the certificate counts, because a record's block
+    /// Refuses a proof of the old branch. The view of the certificate counts, because a record's block
     /// also certifies ancestors that were only notarized.
     ///
     /// Another shard may refuse the root's record, and a later record may then restore the old branch
     /// for some shards only. So a shard mints no seal at all below the first view.
-    pub fn check_view(&self, view: u64) -> Result<(), RecordError> {
-        let chain = self.chain;
+    pub fn check_proof(&self, proof: &HeaderProof) -> Result<(), RecordError> {
+        let (chain, view) = (self.chain, proof.certificate.view);
         let is_refused = |record: &RecordSummary| {
             record.abandons_view(view) || chain == ChainId::Root && view < record.first_view()
         };
         if self.accepted_record.as_ref().is_some_and(is_refused) {
             return Err(RecordError::AbandonedView { chain, view });
         }
-        Ok(())
-    }
-
-    /// Like [`Self::check_view`], and refuses a branch that has abandoned a cited block.
-    pub fn check_proof(&self, proof: &HeaderProof) -> Result<(), RecordError> {
-        self.check_view(proof.certificate.view)?;
         // This chain's own recovery may have removed the block that accepted the record.
-        let (chain, cited_view) = (self.chain, self.view);
+        let cited_view = self.view;
         match proof.header.abandons_view(cited_view) {
             true => Err(RecordError::OmittedBlock { chain, cited_view }),
             false => Ok(()),

@@ -25,7 +25,6 @@ use crate::{
     keys::SpendingKey,
     recovery::{RecoveryRecord, SignedRecord},
     signature::SigningKey,
-    statement::{ShardStatement, SignedStatement, create_approval},
     tag::TagSigningKey,
 };
 
@@ -173,17 +172,6 @@ impl TestNetwork {
         };
         self.add_signatures(&mut approval, record.chain, &record.compute_digest(), 0..7);
         SignedRecord { record, approval }
-    }
-
-    /// Signs `statement` with the first 7 seats of its shard's zone.
-    pub fn sign_statement(&self, statement: ShardStatement) -> Arc<SignedStatement> {
-        let zone = (self.genesis.get_parent(statement.chain())).expect("the shard is listed");
-        let mut approval = create_approval(&self.genesis, zone, self.get_seats(zone).last_change());
-        self.add_signatures(&mut approval, zone, &statement.compute_digest(), 0..7);
-        Arc::new(SignedStatement {
-            statement,
-            approval,
-        })
     }
 
     fn add_signatures(

@@ -168,7 +168,6 @@ impl Forger<'_> {
             }
             (Body::Root(body), _, Body::Root(old)) if !old.decisions.is_empty() => {
                 body.reports.extend(old.reports.iter().cloned());
-                body.statements.extend(old.statements.iter().cloned());
                 body.decisions.extend(&old.decisions);
             }
             _ => return None,

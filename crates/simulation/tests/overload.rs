@@ -22,8 +22,7 @@ use shardnote_load::simulator::Simulator;
 use shardnote_node::{
     Backlog, EntrySource, NodeHandle, NodeInputs, Parent, PeerId, ServiceInputs, start_services,
     testing::{
-        Cluster, DEFAULT_LINK, NodeContext, Pauses, cap_connections, create_runner,
-        drop_statements, list_peers,
+        Cluster, DEFAULT_LINK, NodeContext, Pauses, cap_connections, create_runner, list_peers,
     },
 };
 use shardnote_proof::ProvingKey;
@@ -193,10 +192,6 @@ fn run_traffic_under(
             let limit_rate = |inputs: &mut NodeInputs| {
                 if let Some(rate) = conditions.connection_bytes_per_second {
                     cap_connections(context.child("cap"), &mut inputs.transport, rate);
-                }
-                // The throttle limits only blocks, which a zone's statements would bypass.
-                if throttle.is_some_and(|(chain, _)| chain == peer.chain) {
-                    drop_statements(&mut inputs.transport);
                 }
             };
             cluster.start_modified_node(peer, limit_rate).await;

@@ -789,7 +789,7 @@ fn finds_a_false_mask_or_batch_in_a_pruned_block() {
 #[test]
 fn finds_a_false_citation_in_a_pruned_block() {
     type Forge = fn(&mut Summary);
-    let rows: [(ChainId, ChainId, Forge); 4] = [
+    let rows: [(ChainId, ChainId, Forge); 3] = [
         (CHAIN, ChainId::Root, |summary| match summary {
             Summary::Root(seal) => seal.receipt_root = 1u64.into(),
             _ => unreachable!(),
@@ -802,17 +802,12 @@ fn finds_a_false_citation_in_a_pruned_block() {
             Summary::Zone(summary) => summary.shards[0].minted_active_time_ms += 1,
             _ => unreachable!(),
         }),
-        (ChainId::Root, ZONE, |summary| match summary {
-            Summary::Zone(summary) => summary.batch_count += 1,
-            _ => unreachable!(),
-        }),
     ];
     for (citing_chain, chain, forge) in rows {
         let mut ledger = create_idle_ledger();
         ledger.advance_epoch(&[ChainId::Root, CHAIN]);
         ledger.advance_epoch(&[ZONE]);
         let mut forged = get_last_block(&mut ledger, chain).clone();
-        let true_statuses = ledger.chains[&chain].state.shard_statuses().to_vec();
         forge(&mut forged.header.summary);
         ledger.now_ms += ledger.network.genesis.timing.epoch_ms;
         for other_chain in Vec::from_iter(ledger.chains.keys().copied()) {
@@ -826,14 +821,9 @@ fn finds_a_false_citation_in_a_pruned_block() {
         }
         let mut ledger = prune_ledger(&ledger);
         assert!(get_last_block(&mut ledger, citing_chain).body.is_pruned());
-        // The root's statuses may be from statements, so they are compared with the shards' blocks.
-        let (chain, height) = match forged.header.zone_summary() {
-            Some(summary) if summary.shards != true_statuses => (CHAIN, summary.shards[0].height),
-            _ => (chain, forged.header.height),
-        };
         let expected = Violation::Fork {
             chain,
-            height,
+            height: forged.header.height,
             citing_chain,
         };
         assert_eq!(audit_old_ledger(&ledger).violations, [expected]);

@@ -11,7 +11,6 @@ use shardnote_protocol::encryption::CompactOutput;
 use shardnote_protocol::field::FieldElement;
 use shardnote_protocol::header::{Header, Summary};
 use shardnote_protocol::settlement::{BatchContents, compute_outputs_digest};
-use shardnote_protocol::statement::ShardStatement;
 use shardnote_protocol::testing::{TestNetwork, generate_output};
 use shardnote_protocol::tree::BatchTree;
 
@@ -20,8 +19,6 @@ pub(super) struct Feed {
     pub chains: BTreeMap<ChainId, MockChain>,
     /// The newest header of every shard and zone.
     headers: BTreeMap<ChainId, Header>,
-    /// The newest block of each mock zone, which is final one interval after its statements.
-    pending_reports: BTreeMap<ChainId, ShardReport>,
     /// Every batch has their commitments, so that the feed hashes one tree.
     outputs: Vec<CompactOutput>,
     batch_root: FieldElement,
@@ -42,7 +39,6 @@ impl Feed {
             headers: signer.genesis.list_chains().map(create_header).collect(),
             chains: (chains.iter().map(|chain| (*chain, MockChain::default()))).collect(),
             batch_root: BatchTree::new(commitments.collect()).root(),
-            pending_reports: BTreeMap::new(),
             outputs,
             signer,
         }
@@ -66,10 +62,6 @@ impl Feed {
             _ => {
                 let advance_shard = |shard| self.advance_shard(shard, now_ms, seal, None).clone();
                 let headers = Vec::from_iter(genesis.list_children(chain).map(advance_shard));
-                for header in &headers {
-                    let statement = ShardStatement::from_header(header);
-                    mock.append_statement(statement.expect("the block has a batch"));
-                }
                 if let Summary::Zone(summary) = &mut self.advance_header(chain, now_ms).summary {
                     summary.batches = headers.iter().filter_map(Header::batch_header).collect();
                     summary.shards = headers.iter().filter_map(Header::shard_status).collect();
@@ -79,22 +71,8 @@ impl Feed {
             }
         };
         let proof = self.signer.certify_header(&self.headers[&chain]);
-        let report = ShardReport { proof, outputs };
-        let final_report = match chain {
-            ChainId::Shard(_) => Some(report),
-            _ => self.pending_reports.insert(chain, report),
-        };
-        final_report
-            .into_iter()
-            .for_each(|report| mock.append_report(report));
+        mock.append_report(ShardReport { proof, outputs });
         batch_count
-    }
-
-    /// Finalizes the last block of each mock zone.
-    pub fn finish(self) {
-        for (chain, report) in self.pending_reports {
-            self.chains[&chain].append_report(report);
-        }
     }
 
     fn advance_header(&mut self, chain: ChainId, now_ms: u64) -> &mut Header {

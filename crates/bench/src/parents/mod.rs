@@ -80,8 +80,7 @@ pub struct ParentsCommand {
     keep_directory: Option<PathBuf>,
 }
 
-/// The result of one run. Latencies run from the finalization of a mock shard's block, or from the statements
-/// of a mock zone.
+/// The result of one run. Latencies run from the finalization of a mock's block.
 #[derive(Serialize)]
 pub struct ParentsResult {
     offered_per_second: u64,
@@ -125,6 +124,7 @@ impl ParentsCommand {
         let settings = NetworkSettings {
             shard_count: Some(shard_count),
             epoch_ms: Some(EPOCH_MS),
+            node_thread_count: Some(1),
             ..NetworkSettings::default()
         };
         generate_benchmark_network(directory, &settings, None)?;
@@ -240,7 +240,6 @@ impl ParentsCommand {
             sleep_until(start_time + offset).await;
             batch_count += feed.finalize_block(chain, start_ms + offset.as_millis() as u64);
         }
-        feed.finish();
         batch_count as u64
     }
 

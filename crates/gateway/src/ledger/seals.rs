@@ -108,9 +108,7 @@ impl Ledger {
         let (mut results, mut missing_indexes) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
         for (index, header) in headers.iter().enumerate() {
             let (chain, height) = get_source(header);
-            let batch = (self.get_entry(chain, height))
-                .filter(|(block, _)| block.proof.header.batch_header() == Some(*header))
-                .and_then(|(_, batch)| batch);
+            let batch = self.get_entry(chain, height).and_then(|(_, batch)| batch);
             if batch.is_none() {
                 missing_indexes.entry(chain).or_default().push(index);
             }

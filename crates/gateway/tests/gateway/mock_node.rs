@@ -16,10 +16,8 @@ use shardnote_protocol::chain::ChainId;
 use shardnote_protocol::committee_tracker::CommitteeTracker;
 use shardnote_protocol::compact::ChainHead;
 use shardnote_protocol::digest::Digest;
-use shardnote_protocol::encryption::CompactOutput;
 use shardnote_protocol::fence::FenceVote;
 use shardnote_protocol::operator::{Operator, OperatorKey};
-use shardnote_protocol::settlement::BatchHeader;
 use shardnote_protocol::testing::TestNetwork;
 use shardnote_protocol::transaction::Transaction;
 use shardnote_protocol::version::Release;
@@ -100,8 +98,6 @@ pub struct MockNode {
     pub fence_count: AtomicU64,
     /// The frames with a pruned block that the node has sent.
     pub pruned_frame_count: AtomicU64,
-    /// The answer to every request for a batch.
-    pub batch_outputs: Mutex<Option<Vec<CompactOutput>>>,
     pub submissions: Mutex<Vec<(SubmitOrigin, Vec<Transaction>)>>,
 }
 
@@ -123,7 +119,6 @@ impl MockNode {
             read_count: AtomicU64::new(0),
             fence_count: AtomicU64::new(0),
             pruned_frame_count: AtomicU64::new(0),
-            batch_outputs: Mutex::default(),
             submissions: Mutex::default(),
         }
     }
@@ -336,10 +331,6 @@ impl NodeHandler for MockNode {
         };
         let network = self.blocks.network.lock().unwrap();
         Ok(network.sign_fence(shard, self.signer_index, root, view))
-    }
-
-    fn read_batch(&self, _: &BatchHeader) -> Option<Vec<CompactOutput>> {
-        self.batch_outputs.lock().unwrap().clone()
     }
 
     fn get_head(&self) -> Option<ChainHead> {

@@ -6,7 +6,6 @@ use futures::StreamExt;
 use shardnote_api::{ApiError, ClientOptions, GatewayClient};
 use shardnote_protocol::chain::{ChainId, ShardId};
 use shardnote_protocol::digest::Digest;
-use shardnote_protocol::statement::ShardStatement;
 use shardnote_protocol::transaction::Shape;
 
 use crate::harness::*;
@@ -76,31 +75,6 @@ async fn takes_outputs_from_the_zone_or_from_the_shards() {
         network.run_epochs(3);
         assert_serves_epochs(&network, &network.start_gateway().await, 3 * 2 * 6).await;
     }
-}
-
-/// Rule REPORT-7. The root decides one branch of the shard, and every archive has the other.
-#[tokio::test]
-async fn takes_the_outputs_of_a_forked_shard_from_a_signer() {
-    let mut network = MockNetwork::start();
-    network.run_epochs(1);
-    let ledger = network.ledger.clone();
-    network.save_payments(SHARD, 3);
-    let block = network.ledger.chains[&SHARD_CHAIN].blocks.last().unwrap();
-    let decided = network.ledger.create_shard_report(block);
-    network.ledger = ledger;
-    network.save_payments(SHARD, 3);
-    let ledger = &mut network.ledger;
-    ledger.now_ms += EPOCH_MS;
-    let signed =
-        (ledger.network).sign_statement(ShardStatement::from_proof(&decided.proof).unwrap());
-    let seal = ledger.build_block(ChainId::Root, |builder| builder.add_statement(&signed));
-    ledger.finalize_block(seal.unwrap());
-    network.run_epochs(1);
-    for (index, node) in network.nodes[&ZONE_CHAIN].iter().enumerate() {
-        let output_count = decided.outputs.len() - usize::from(index != 7);
-        *node.batch_outputs.lock().unwrap() = Some(decided.outputs[..output_count].to_vec());
-    }
-    assert_serves_epochs(&network, &network.start_gateway().await, 5 * 6).await;
 }
 
 #[tokio::test]

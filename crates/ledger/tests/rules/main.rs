@@ -12,10 +12,8 @@ mod recovery;
 mod restart_model;
 mod settlement;
 mod shard;
-mod statements;
 mod versions;
 mod zone_blocks;
-mod zone_signature_model;
 
 use std::sync::Arc;
 

@@ -113,7 +113,7 @@ fn a_correction_of_the_root_does_not_revive_an_expired_batch() {
 }
 
 /// Executes the root's blocks again, whole and pruned.
-pub fn assert_root_replays(ledger: &TestLedger) {
+fn assert_root_replays(ledger: &TestLedger) {
     let (genesis, root) = (&ledger.network.genesis, &ledger.chains[&ChainId::Root]);
     for blocks in [root.blocks.clone(), ledger.prune_chain(ChainId::Root)] {
         let (mut state, entries) = (

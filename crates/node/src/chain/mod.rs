@@ -79,7 +79,7 @@ struct Shared {
     doubts: Watch<Doubts>,
     phase: Watch<Phase>,
     view: AtomicU64,
-    received_blocks: Mutex<std::collections::BTreeMap<ChainId, Arc<HeaderProof>>>,
+    received_seal: Mutex<Option<Arc<HeaderProof>>>,
     configurations: ConfigurationState,
     participation: Mutex<Participation>,
     /// The node answers clients only from a head of at least this view.
@@ -194,7 +194,7 @@ impl FinalizedChain {
             }),
             phase: Watch::new(Phase::CatchingUp),
             view: AtomicU64::new(0),
-            received_blocks: Mutex::default(),
+            received_seal: Mutex::default(),
             configurations: ConfigurationState::default(),
             participation: Mutex::default(),
             min_served_view: AtomicU64::new(u64::MAX),

@@ -60,10 +60,6 @@ pub(super) async fn decide_notarize_vote(
             .committees
             .check_cited_signers(proof, block.header.version)
     });
-    let signers = signers.and_then(|()| {
-        (block.body.statements().iter())
-            .try_for_each(|signed| replica.committees.check_statement_signers(signed))
-    });
     let signers = signers.and_then(|()| match block.header.recovery_entry() {
         Some(RecoveryEntry::Accepted(signed)) => signed.verify(&replica.committees),
         _ => Ok(()),

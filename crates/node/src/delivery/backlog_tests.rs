@@ -82,11 +82,11 @@ fn assert_backlog_drains(shares_links: bool) {
         if inputs.local_peer.chain == ZONE {
             return (start_services(context, inputs).unwrap().0, ());
         }
-        let (chain, timing) = (&inputs.chain, &inputs.timing);
+        let (peer, chain, timing) = (inputs.local_peer, &inputs.chain, &inputs.timing);
         start_delivery(
             context,
             &inputs.committees,
-            &inputs.membership,
+            peer,
             chain,
             timing,
             (&inputs.root_archive, &inputs.batches),

@@ -123,11 +123,7 @@ fn run_zone(
             }
             return (start_services(context, inputs).unwrap().0, None);
         }
-        let buffer = ReportBuffer::new(
-            &inputs.committees,
-            &inputs.chain.head().state,
-            &inputs.timing.timeouts(),
-        );
+        let buffer = ReportBuffer::new(&inputs.chain.head().state, &inputs.timing.timeouts());
         let sender = inputs.delivery.sender.clone();
         if !FAULTY_INDEXES.contains(&inputs.local_peer.index) {
             let reports = honest_reports.clone();

@@ -4,7 +4,6 @@ use super::{
     ParentProgress,
     batches::{BatchOutputs, OutputsRequest},
     root_blocks::{RootRequest, RootResponse},
-    statements::StatementVote,
 };
 use crate::{PeerId, timing::Timeouts, transport::ChannelSender};
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -56,8 +55,6 @@ pub(crate) enum Message {
     OutputsRequest(OutputsRequest),
     /// The answer: the requested batches that the sender has, as far as they fit.
     Outputs(Vec<BatchOutputs>),
-    /// Zone to root.
-    Statements(Vec<StatementVote>),
 }
 
 /// A position in a child chain: a block and the number of batches up to it.

@@ -6,7 +6,6 @@ use super::{
     message::{MAX_MESSAGE_REPORT_COUNT, MAX_REPORT_SIZE, Report},
     router::InvalidMessage,
 };
-use shardnote_ledger::{ChainState, create_statement};
 use shardnote_protocol::{
     chain::ChainId, committee_tracker::CommitteeTracker, encryption::COMPACT_OUTPUT_SIZE,
 };
@@ -15,8 +14,6 @@ use std::sync::Arc;
 pub(super) struct ReportVerifier<'a> {
     pub committees: &'a CommitteeTracker,
     pub batches: &'a BatchStore,
-    /// The node's head, if it may sign statements.
-    pub signing_state: Option<&'a ChainState>,
 }
 
 impl ReportVerifier<'_> {
@@ -60,12 +57,7 @@ impl ReportVerifier<'_> {
         let outputs = std::mem::take(&mut report.outputs);
         let header = report.proof.verify(self.committees, child)?;
         match header.batch_header() {
-            Some(batch) => {
-                let statement = (self.signing_state).and_then(|state| {
-                    create_statement(self.committees.genesis(), state, &report.proof)
-                });
-                (self.batches).insert_batch(&batch, Arc::new(outputs), statement)?;
-            }
+            Some(batch) => self.batches.insert_batch(&batch, Arc::new(outputs))?,
             None if outputs.is_empty() => {}
             None => {
                 let height = header.height;

@@ -40,11 +40,7 @@ struct Zone {
 impl Zone {
     fn new() -> Self {
         let ledger = TestLedger::new(TestNetwork::new(1, 2, 1));
-        let buffer = ReportBuffer::new(
-            &ledger.committees,
-            &ledger.chains[&ZONE].state,
-            &crate::Timeouts::new(1000),
-        );
+        let buffer = ReportBuffer::new(&ledger.chains[&ZONE].state, &crate::Timeouts::new(1000));
         let committees = CommitteeTracker::new(ledger.network.genesis.clone(), &[]);
         Self {
             ledger,
@@ -77,7 +73,6 @@ impl Zone {
         let verifier = ReportVerifier {
             committees: &self.committees,
             batches: &BatchStore::default(),
-            signing_state: None,
         };
         verifier.append_reports(&self.buffer, chain, vec![Arc::new(report)], 0)
     }
@@ -138,7 +133,6 @@ fn get_cursor(height: u64) -> Option<Cursor> {
 fn the_root_is_due_by_the_age_of_its_reports() {
     let mut ledger = TestLedger::new(TestNetwork::new(1, 2, 1));
     let buffer = ReportBuffer::new(
-        &ledger.committees,
         &ledger.chains[&ChainId::Root].state,
         &crate::Timeouts::new(1000),
     );

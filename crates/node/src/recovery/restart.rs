@@ -94,8 +94,12 @@ fn sign_digest(replica: &Replica, digest: &Digest, view: u64, parent_view: u64) 
         has_format_2: false,
         key_changes: Vec::new(),
     };
-    let signature = membership.sign_finalize_vote(&certificate, digest);
-    certificate.signatures.push((peer.index, signature));
+    let namespace = certificate.get_finalize_namespace(&membership.genesis, peer.chain);
+    let signature = (membership.private_key).sign(&namespace, &certificate.encode_message(digest));
+    let bytes = signature[..]
+        .try_into()
+        .expect("an Ed25519 signature has 64 bytes");
+    certificate.signatures.push((peer.index, Signature(bytes)));
     certificate
 }
 
@@ -339,8 +343,8 @@ impl<E: Runtime> Recovery<E> {
                 let height = block.header.height;
                 return Err(Refusal::InvalidProof { height });
             }
-            let (parent, committees) = (branch.clone(), replica.committees.clone());
-            let execute = move || parent.execute_child(&committees, &block);
+            let (parent, genesis) = (branch.clone(), replica.membership.genesis.clone());
+            let execute = move || parent.execute_child(&genesis, &block);
             branch
                 .blocks
                 .push(run_blocking(&self.context, execute).await?);

@@ -103,14 +103,6 @@ impl MessageForger {
                 Arc::make_mut(&mut batches.choose_mut(rng)?.1).pop()?;
                 "truncated_outputs"
             }
-            delivery::Message::Statements(votes) => {
-                let vote = votes.choose_mut(rng)?;
-                match rng.random() {
-                    true => vote.signature.0[0] ^= 1,
-                    false => vote.statement.view += 1,
-                }
-                "false_statement"
-            }
             delivery::Message::Seal(_)
             | delivery::Message::OutputsRequest(_)
             | delivery::Message::Progress(_)

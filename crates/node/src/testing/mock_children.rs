@@ -6,7 +6,7 @@ use crate::{
     delivery::{
         ReportSource,
         message::{Cursor, Message},
-        send_statements, start_reporters,
+        start_reporters,
     },
     transport::start_network,
     watch::Watch,
@@ -14,7 +14,6 @@ use crate::{
 use commonware_runtime::{Runner, Spawner, Supervisor, tokio as runtime};
 use shardnote_protocol::{
     block::ShardReport, certificate::HeaderProof, chain::ChainId, encoding::decode,
-    statement::ShardStatement,
 };
 use std::{collections::BTreeMap, path::Path, sync::Arc};
 
@@ -24,18 +23,12 @@ pub struct MockChain {
     /// By height, from 1.
     reports: Arc<Watch<Vec<Arc<ShardReport>>>>,
     seal: Arc<Watch<Option<Arc<HeaderProof>>>>,
-    statements: Arc<Watch<Vec<ShardStatement>>>,
 }
 
 impl MockChain {
     /// Finalizes the block at the next height.
     pub fn append_report(&self, report: ShardReport) {
         (self.reports).update(|reports| reports.push(Arc::new(report)));
-    }
-
-    /// Makes each node of a zone sign `statement`, and send it in a message of its own.
-    pub fn append_statement(&self, statement: ShardStatement) {
-        (self.statements).update(|statements| statements.push(statement));
     }
 
     /// Returns the newest seal that the parent has sent. It is not verified.
@@ -99,13 +92,6 @@ pub fn run_mock_nodes(
                 &channel.sender,
                 &timing,
             );
-            let (statements, sender) = (chain.statements.clone(), channel.sender.clone());
-            context.child("signer").spawn(|_| async move {
-                for index in 0.. {
-                    let statement = statements.wait_for(|all| all.get(index).copied()).await;
-                    send_statements(&membership, None, &sender, &[statement]);
-                }
-            });
             context.child("router").spawn(|_| async move {
                 let _open_channels = transport;
                 while let Some((sender, bytes)) = channel.receiver.receive().await {

@@ -841,8 +841,7 @@ fn the_root_resumes_first_if_other_chains_have_stopped_too() {
                 records.push(record);
                 proposals.push(proposal);
             }
-            let early_proposals = [&root, &proposals[0]];
-            for proposal in early_proposals.iter().filter(|_| stopped_chains.len() == 2) {
+            for proposal in [&root, &proposals[0]] {
                 let result = operators.apply_record(proposal).await;
                 let is_waiting = matches!(result, Err(RecoveryError::NotAccepted { .. }));
                 assert!(is_waiting, "{result:?}");

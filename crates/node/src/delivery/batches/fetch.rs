@@ -171,7 +171,7 @@ impl BatchStore {
             let header = self
                 .state
                 .read(|state| Some(state.awaited.get(&id)?.header));
-            header.map_or(Ok(()), |header| self.insert_batch(&header, outputs, None))
+            header.map_or(Ok(()), |header| self.insert_batch(&header, outputs))
         });
         (self.state).update(|state| state.answer_counts[usize::from(index)] += 1);
         result

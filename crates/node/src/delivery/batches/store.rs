@@ -7,19 +7,15 @@ use crate::{
     transport::ChannelSender,
     watch::Watch,
 };
-use borsh::{BorshDeserialize, BorshSerialize};
 use commonware_utils::sync::Mutex;
 use shardnote_history::{HistoryFiles, Journal, JournalFileId};
 use shardnote_ledger::{ChainState, LedgerError, check_outputs};
 use shardnote_protocol::{
     block::Block,
-    chain::ShardId,
     encoding::{decode, encode},
     encryption::{COMPACT_OUTPUT_SIZE, CompactOutput},
     genesis::COMMITTEE_SIZE,
-    header::{Header, ShardStatus},
     settlement::BatchHeader,
-    statement::ShardStatement,
 };
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -28,10 +24,9 @@ use std::{
     time::SystemTime,
 };
 
-/// Outputs are synced once this many bytes wait, or a block or a statement needs them.
+/// Outputs are synced once this many bytes wait, or a block cites them. So a vote waits for a small
+/// write at any load, and a low load costs one sync for each block.
 const SYNC_BYTE_COUNT: usize = 256 << 10;
-/// The node signs no statement of a shard of which it keeps this many conflicting bytes.
-const MAX_CONFLICT_BYTE_COUNT: usize = 16 << 20;
 
 /// Only that of a zone node ever holds a batch.
 #[derive(Default)]
@@ -56,13 +51,8 @@ pub(super) struct State {
     /// The batches without a file.
     unsynced_ids: BTreeSet<BatchId>,
     unsynced_byte_count: usize,
-    /// Whether a vote or a statement waits for one of `unsynced_ids`.
+    /// Whether a vote waits for one of `unsynced_ids`.
     is_sync_due: bool,
-    /// What the node may sign once each batch is synced.
-    pub statements: Vec<(BatchId, ShardStatement)>,
-    conflict_byte_counts: BTreeMap<ShardId, usize>,
-    /// Of the last final zone block. Rule REPORT-7 would not keep a batch up to there, so none is signed.
-    passed_statuses: Vec<ShardStatus>,
     /// The missing batches of valid blocks.
     pub awaited: BTreeMap<BatchId, AwaitedBatch>,
     /// By committee index.
@@ -73,18 +63,6 @@ struct StoredBatch {
     outputs: Arc<Vec<CompactOutput>>,
     /// `None` until it is synced.
     file_id: Option<JournalFileId>,
-    retention: Retention,
-}
-
-/// Until when the store keeps a batch.
-#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-enum Retention {
-    /// Until the zone has passed its height.
-    Unsigned,
-    /// The same, if the zone's block cites it.
-    Signed,
-    /// For ever: the root may have decided it, and the zone has cited another branch of its shard.
-    Conflicting,
 }
 
 pub(super) struct AwaitedBatch {
@@ -92,10 +70,6 @@ pub(super) struct AwaitedBatch {
     pub waiter_count: usize,
     /// Until then a request for it is in flight.
     pub request_deadline: SystemTime,
-}
-
-fn is_passed(statuses: &[ShardStatus], id: &BatchId) -> bool {
-    (statuses.iter()).any(|status| status.shard == id.shard && status.height >= id.height)
 }
 
 impl StoredBatch {
@@ -107,23 +81,6 @@ impl StoredBatch {
 impl State {
     pub fn has_batch(&self, id: &BatchId) -> bool {
         self.batches.contains_key(id)
-    }
-
-    /// Replaces any earlier copy of the batch.
-    fn store_batch(&mut self, id: BatchId, batch: StoredBatch) {
-        self.mark_synced(&id, None);
-        if batch.file_id.is_none() {
-            self.unsynced_ids.insert(id);
-            self.unsynced_byte_count += batch.byte_count();
-        }
-        if batch.retention == Retention::Conflicting {
-            *self.conflict_byte_counts.entry(id.shard).or_default() += batch.byte_count();
-        }
-        self.batches.insert(id, batch);
-    }
-
-    fn is_conflicting(&self, id: &BatchId) -> bool {
-        (self.batches.get(id)).is_some_and(|batch| batch.retention == Retention::Conflicting)
     }
 
     fn mark_synced(&mut self, id: &BatchId, file_id: Option<JournalFileId>) {
@@ -140,8 +97,9 @@ impl State {
         &'a self,
         state: &'a ChainState,
     ) -> impl Iterator<Item = (&'a BatchId, &'a StoredBatch)> {
-        self.batches.iter().filter(|(id, batch)| {
-            batch.retention != Retention::Conflicting && is_passed(state.shard_statuses(), id)
+        self.batches.iter().filter(|(id, _)| {
+            let mut statuses = state.shard_statuses().iter();
+            statuses.any(|status| status.shard == id.shard && status.height >= id.height)
         })
     }
 }
@@ -151,18 +109,9 @@ impl BatchStore {
     pub(crate) fn open(files: Arc<dyn HistoryFiles>) -> io::Result<Self> {
         let mut state = State::default();
         let journal = Journal::open(files, |file_id, record| {
-            if let Ok(((id, outputs), retention)) = decode::<(BatchOutputs, Retention)>(record)
-                && !state.is_conflicting(&id)
-            {
+            if let Ok((id, outputs)) = decode::<BatchOutputs>(record) {
                 let file_id = Some(file_id);
-                state.store_batch(
-                    id,
-                    StoredBatch {
-                        outputs,
-                        file_id,
-                        retention,
-                    },
-                );
+                state.batches.insert(id, StoredBatch { outputs, file_id });
             }
         })?;
         Ok(Self {
@@ -172,108 +121,38 @@ impl BatchStore {
         })
     }
 
-    /// Rules REPORT-3 and REPORT-4: checks and stores the `outputs` of `batch`, unless it has them. It then
-    /// syncs them at once if there is a `statement`, which [`Self::take_statements`] returns afterwards.
+    /// Rules REPORT-3 and REPORT-4: checks and stores the `outputs` of `batch`, unless it has them.
     pub(crate) fn insert_batch(
         &self,
         batch: &BatchHeader,
         outputs: Arc<Vec<CompactOutput>>,
-        statement: Option<ShardStatement>,
     ) -> Result<(), LedgerError> {
         let id = BatchId::from_header(batch);
         if self.state.read(|state| state.has_batch(&id)) {
             return Ok(());
         }
         check_outputs(batch, &outputs)?;
+        let file_id = None;
+        let batch = StoredBatch { outputs, file_id };
         self.state.update(|state| {
-            if state.has_batch(&id) {
-                return;
+            if !state.has_batch(&id) {
+                state.unsynced_ids.insert(id);
+                state.unsynced_byte_count += batch.byte_count();
+                state.batches.insert(id, batch);
             }
-            let conflict_byte_count = state.conflict_byte_counts.get(&id.shard);
-            let mut retention = Retention::Unsigned;
-            if let Some(statement) = statement
-                && conflict_byte_count < Some(&MAX_CONFLICT_BYTE_COUNT)
-                && !is_passed(&state.passed_statuses, &id)
-            {
-                state.statements.push((id, statement));
-                (retention, state.is_sync_due) = (Retention::Signed, true);
-            }
-            let file_id = None;
-            state.store_batch(
-                id,
-                StoredBatch {
-                    outputs,
-                    file_id,
-                    retention,
-                },
-            );
         });
         Ok(())
-    }
-
-    /// Rule REPORT-6: waits for statements whose outputs the journal has synced.
-    pub(in crate::delivery) async fn take_statements(&self) -> Vec<ShardStatement> {
-        let has_synced = |state: &State| {
-            let mut ids = state.statements.iter().map(|(id, _)| id);
-            ids.any(|id| !state.unsynced_ids.contains(id)).then_some(())
-        };
-        self.state.wait_for(has_synced).await;
-        self.state.update(|state| {
-            let is_synced = |(id, _): &mut (BatchId, _)| !state.unsynced_ids.contains(id);
-            let synced = state.statements.extract_if(.., is_synced);
-            // The store has dropped a batch that the zone has passed, perhaps before any sync.
-            let stored = synced.filter(|(id, _)| state.batches.contains_key(id));
-            stored.map(|(_, statement)| statement).collect()
-        })
-    }
-
-    /// Rule REPORT-7: keeps the signed batches that the final zone block with `header` passes without citing
-    /// them. `parent` is the state before that block.
-    pub(crate) fn retain_conflicts(&self, parent: &ChainState, header: &Header) {
-        let Some(summary) = header.zone_summary() else {
-            return;
-        };
-        let cited_ids = BTreeSet::from_iter(summary.batches.iter().map(BatchId::from_header));
-        self.state.update(|state| {
-            state.passed_statuses.clone_from(&summary.shards);
-            let conflicts = state.batches.iter().filter(|(id, batch)| {
-                batch.retention == Retention::Signed
-                    && is_passed(&summary.shards, id)
-                    && !is_passed(parent.shard_statuses(), id)
-                    && !cited_ids.contains(id)
-            });
-            let conflicts = conflicts.map(|(id, batch)| (*id, batch.outputs.clone()));
-            for (id, outputs) in Vec::from_iter(conflicts) {
-                tracing::error!(
-                    ?id,
-                    "REPORT-7: the zone cites another branch than a signed batch"
-                );
-                let (file_id, retention) = (None, Retention::Conflicting);
-                state.store_batch(
-                    id,
-                    StoredBatch {
-                        outputs,
-                        file_id,
-                        retention,
-                    },
-                );
-                state.is_sync_due = true;
-            }
-        });
     }
 
     pub(super) fn find_outputs(&self, id: &BatchId) -> Option<Arc<Vec<CompactOutput>>> {
         (self.state).read(|state| Some(state.batches.get(id)?.outputs.clone()))
     }
 
-    /// Rule REPORT-7: returns the outputs of `batch` while the store has them.
-    pub(crate) fn read_outputs(&self, batch: &BatchHeader) -> Option<Vec<CompactOutput>> {
-        (self.find_outputs(&BatchId::from_header(batch))).map(Arc::unwrap_or_clone)
-    }
-
     /// Returns `block` as an archive holds it, or `None` if the store lacks one of its batches.
     pub(crate) fn attach_outputs(&self, block: Block) -> Option<Block> {
-        block.attach_outputs(|batch| self.read_outputs(batch))
+        block.attach_outputs(|batch| {
+            (self.find_outputs(&BatchId::from_header(batch))).map(Arc::unwrap_or_clone)
+        })
     }
 
     /// Rule REPORT-5: returns once the journal has synced every batch that the valid `block` lacks, or the
@@ -346,25 +225,14 @@ impl BatchStore {
         let journal = (journal.as_mut()).ok_or_else(|| io::Error::other("there is no journal"))?;
         let batches = self.state.update(|state| {
             state.is_sync_due = false;
-            let create_record = |id: &BatchId| {
-                let batch = &state.batches[id];
-                ((*id, batch.outputs.clone()), batch.retention)
-            };
-            Vec::from_iter(state.unsynced_ids.iter().map(create_record))
+            let get_outputs = |id: &BatchId| (*id, state.batches[id].outputs.clone());
+            Vec::from_iter(state.unsynced_ids.iter().map(get_outputs))
         });
         let mut result = Ok(());
         if !batches.is_empty() {
             result = (journal.append_records(batches.iter().map(encode))).map(|file_id| {
                 self.state.update(|state| {
-                    for ((id, _), retention) in &batches {
-                        if state
-                            .batches
-                            .get(id)
-                            .is_some_and(|batch| batch.retention == *retention)
-                        {
-                            state.mark_synced(id, Some(file_id));
-                        }
-                    }
+                    (batches.iter()).for_each(|(id, _)| state.mark_synced(id, Some(file_id)));
                 });
             });
         }

@@ -111,11 +111,7 @@ fn run_zone(
     let start_node_services = move |context: NodeContext, inputs: ServiceInputs| {
         let peer = inputs.local_peer;
         if peer.chain != ZONE {
-            let buffer = ReportBuffer::new(
-                &inputs.committees,
-                &inputs.chain.head().state,
-                &inputs.timing.timeouts(),
-            );
+            let buffer = ReportBuffer::new(&inputs.chain.head().state, &inputs.timing.timeouts());
             return (
                 Arc::new(buffer) as Arc<dyn EntrySource>,
                 Some(inputs.delivery.sender),
@@ -300,32 +296,4 @@ fn the_journal_drops_what_the_history_has_synced() {
             .sum();
         assert!((1..16 << 20).contains(&size), "size={size}");
     });
-}
-
-/// Rule REPORT-7. Such a report can arrive before the buffer has seen the zone's block.
-#[test]
-fn signs_no_batch_that_a_final_zone_block_has_passed() {
-    let network = TestNetwork::new(1, 2, 1);
-    let parent = create_genesis_block(&network.genesis, ZONE).state;
-    let mut header = parent.header.clone();
-    if let Summary::Zone(summary) = &mut header.summary {
-        summary.shards[0].height = 1;
-    }
-    let store = super::BatchStore::default();
-    store.retain_conflicts(&parent, &header);
-    for height in [1, 2] {
-        let Report { proof, outputs } = create_report(&network, SHARDS[0], height, |_| {});
-        let batch = proof.header.batch_header().unwrap();
-        let statement = shardnote_protocol::statement::ShardStatement {
-            status: proof.header.shard_status().unwrap(),
-            ledger_time_ms: 0,
-            contents: batch.contents,
-            view: height,
-            certified_height: height,
-        };
-        (store.insert_batch(&batch, Arc::new(outputs), Some(statement))).unwrap();
-    }
-    let signed_heights = (store.state)
-        .read(|state| Vec::from_iter(state.statements.iter().map(|(id, _)| id.height)));
-    assert_eq!(signed_heights, [2]);
 }
