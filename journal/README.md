@@ -37,7 +37,7 @@ Write one file for each design decision, and list it here. Add a bug as a sectio
 - [Bounding every wait under overload](admission.md)
 - [Delivery between chains](delivery.md)
 - [Outputs in a zone's consensus](zone-outputs.md)
-- [Zone signatures](zone-signatures.md)
+- [Zone signatures](zone-signatures.md). **Removed before any release.**
 - [Zone nodes keep the root's recent blocks](root-blocks-in-zones.md)
 
 ### Recovery and key changes
@@ -180,5 +180,5 @@ These commits are merged with `git merge -s ours`, so the history holds them and
 | 1f7d326 | A measurement of waits and spend contexts beside a saturated sync process | [full-size-runs](full-size-runs.md) |
 | 67c4352 | A test that pays a member of an added shard from the web wallet | [full-size-runs](full-size-runs.md) |
 | 63e8497 | A version of the backup of added chains | |
-| 78d1bc6 | Notes on a payment that waits for the slow download of another proving key | |
+| 78d1bc6 | Notes on a payment that waits for the slow download of another proving key | [key-downloads](key-downloads.md) |
 | 5c19241, 6d14f0f, 0511a33 | The original commits of a test and two fixes that other commits applied | |
