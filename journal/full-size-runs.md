@@ -125,3 +125,14 @@ generator, the same signature appeared on one machine. Each column is one run wi
 | Transfers never sent, of 15,400 | 7,440 | 20 |
 
 In both runs the starved wallets also made the gateways replay old tables, so part of the second run's `paid` latency may have been the generators' too.
+
+## Questions for the third run
+
+One machine with mock shards has shown the root's cost without statements, and has reproduced the stall of a zone whose slow seat catches up. It has no
+real shards, no steal and no delay between sites, and its generator starves at 45 member payments/s. So these remain:
+
+1. Does the site loss with slow hosts now refuse nothing? This run has no member payments, so that one fault cannot hide another.
+2. Where does a transfer's time go, on which machines, and why are the last ones last?
+3. Is `paid` still slow at 600 member payments/s once the generators have spare cores, and does it survive the loss of an operator?
+
+The hosts are those of the second run, except that generators get 8 cores. Fewer node hosts cannot hold the stores of 2 billion nullifiers.
