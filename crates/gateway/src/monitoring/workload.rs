@@ -87,7 +87,7 @@ impl CauseCounters {
 }
 
 impl WorkloadMetrics {
-    pub(super) fn register(&self, registry: &mut Registry) {
+    pub(crate) fn register(&self, registry: &mut Registry) {
         for (stage, event, histogram) in [
             ("sealed", "all of its batches have arrived", &self.sealed),
             ("built", "its record table is built", &self.built),

@@ -82,7 +82,7 @@ impl RecentLedger {
             }
         };
         (seal.leaf_hashes.into_iter()).for_each(|leaf_hash| nodes.append_leaf(leaf_hash));
-        self.tables.extend(seal.tables.into_iter().map(Arc::new));
+        self.tables.extend(seal.tables);
         for _ in self.count_newest_tables(100)..self.tables.len() {
             self.first_table_position = self.tables[0].end_position();
             self.tables.pop_front();

@@ -3,6 +3,8 @@
 //! Whether a seal ends its tick depends only on the seals up to it. So all operators build the same
 //! tables, and none waits for a timer.
 
+use std::sync::Arc;
+
 use shardnote_protocol::{
     encryption::CompactOutput,
     field::FieldElement,
@@ -31,6 +33,7 @@ pub struct SealedBatch<'a> {
 }
 
 /// A seal after [`TableBuilder::append_seal`].
+#[derive(Clone)]
 pub struct PreparedSeal {
     pub(super) epoch: u64,
     /// Whether it is the first result of its builder.
@@ -39,7 +42,7 @@ pub struct PreparedSeal {
     pub(super) leaf_hashes: Vec<FieldElement>,
     pub(super) statuses: Vec<ShardStatus>,
     /// Those of the tick that the seal ends.
-    pub(super) tables: Vec<RecordTable>,
+    pub(super) tables: Vec<Arc<RecordTable>>,
 }
 
 /// Builds the tables of consecutive seals.
@@ -53,7 +56,7 @@ pub struct TableBuilder {
 }
 
 impl PreparedSeal {
-    pub fn tables(&self) -> &[RecordTable] {
+    pub fn tables(&self) -> &[Arc<RecordTable>] {
         &self.tables
     }
 }
@@ -115,7 +118,7 @@ fn build_tables(
     mut leaves: &[TableLeaf],
     last_seal: &Header,
     buffer: &mut Vec<u8>,
-) -> Vec<RecordTable> {
+) -> Vec<Arc<RecordTable>> {
     let mut tables = Vec::new();
     while !leaves.is_empty() {
         let mut entry_count = 0;
@@ -124,7 +127,7 @@ fn build_tables(
             entry_count <= MAX_RECORD_COUNT
         });
         let (table_leaves, rest) = leaves.split_at(fitting_leaves.count().max(1));
-        tables.push(RecordTable::new(table_leaves, last_seal, buffer));
+        tables.push(RecordTable::new(table_leaves, last_seal, buffer).into());
         leaves = rest;
     }
     tables

@@ -1,0 +1,168 @@
+//! A waiting wallet without a store. It fails over like `shardnote_light_wallet`, by rule RECORD-5.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use rand::seq::SliceRandom;
+use shardnote_api::{ClientOptions, GatewayClient};
+use shardnote_pir::{Operators, RecordReader, RecordReply};
+use shardnote_protocol::network::Network;
+use shardnote_protocol::tag::LookupKey;
+use tokio::time::{Instant, sleep, timeout, timeout_at};
+
+const TIMEOUT: Duration = Duration::from_secs(3);
+const BACKOFF: Duration = Duration::from_secs(10);
+const FAULT_PAUSE: Duration = Duration::from_millis(100);
+const RETRY_PAUSE: Duration = Duration::from_secs(1);
+
+enum Fault {
+    Entry,
+    Peer(usize),
+    Expired,
+}
+
+pub struct Wallet {
+    network: Arc<Network>,
+    options: ClientOptions,
+    reader: RecordReader,
+    key: LookupKey,
+    /// In order of preference as peers.
+    operator_indexes: Vec<usize>,
+    /// The index of the operator and of its URL, in order of preference.
+    gateways: Vec<(usize, usize)>,
+    clients: BTreeMap<(usize, usize), GatewayClient>,
+    failure_times: BTreeMap<(usize, usize), Instant>,
+    fault_count: usize,
+    pub stream_count: usize,
+    pub paid_at: Option<Instant>,
+}
+
+impl Wallet {
+    pub fn new(
+        network: Arc<Network>,
+        options: ClientOptions,
+        reader: RecordReader,
+        key: LookupKey,
+    ) -> Self {
+        let mut operator_indexes = Vec::from_iter(0..network.operators.len());
+        operator_indexes.shuffle(&mut rand::rng());
+        let mut url_indexes = Vec::from_iter(0..network.operators[0].urls.len());
+        url_indexes.shuffle(&mut rand::rng());
+        let gateways = (operator_indexes.iter())
+            .flat_map(|&operator| url_indexes.iter().map(move |&url| (operator, url)));
+        Self {
+            gateways: gateways.collect(),
+            network,
+            options,
+            reader,
+            key,
+            operator_indexes,
+            clients: BTreeMap::new(),
+            failure_times: BTreeMap::new(),
+            fault_count: 0,
+            stream_count: 0,
+            paid_at: None,
+        }
+    }
+
+    /// Reads streams until `deadline`, or until the wallet would need a complete sync.
+    pub async fn wait_for_payment(mut self, deadline: Instant) -> Self {
+        let follow = async {
+            while self.try_gateways().await.is_some() {
+                sleep(RETRY_PAUSE).await;
+            }
+        };
+        drop(timeout_at(deadline, follow).await);
+        self.clients.clear();
+        self
+    }
+
+    /// Returns once each gateway has failed, or `None` if the tables have expired.
+    async fn try_gateways(&mut self) -> Option<()> {
+        let mut gateways = self.gateways.clone();
+        gateways.sort_by_cached_key(|gateway| {
+            (self.failure_times.get(gateway)).is_some_and(|time| time.elapsed() < BACKOFF)
+        });
+        for gateway in gateways {
+            self.fault_count = 0;
+            loop {
+                let mut peers = self.operator_indexes.clone();
+                peers.retain(|&index| index != gateway.0);
+                let fault = self.read_stream(gateway, &peers).await;
+                self.fault_count += 1;
+                let suspect = match fault {
+                    Fault::Expired => return None,
+                    Fault::Peer(index) if peers.len() > 3 && self.fault_count < peers.len() => {
+                        peers[index]
+                    }
+                    _ => gateway.0,
+                };
+                self.operator_indexes.sort_by_key(|&index| index == suspect);
+                if suspect == gateway.0 {
+                    break;
+                }
+            }
+            self.clients.remove(&gateway);
+            self.failure_times.insert(gateway, Instant::now());
+        }
+        Some(())
+    }
+
+    async fn read_stream(&mut self, gateway: (usize, usize), peers: &[usize]) -> Fault {
+        let (operators, network_id) = (&self.network.operators, self.network.genesis.id());
+        let client = self.clients.entry(gateway).or_insert_with(|| {
+            let url = &operators[gateway.0].urls[gateway.1];
+            GatewayClient::new(url, network_id, &self.options).unwrap()
+        });
+        let peers = Operators {
+            network_id: *network_id,
+            peer_keys: std::array::from_fn(|index| operators[peers[index]].encryption_key.0),
+        };
+        let (query, request) =
+            (self
+                .reader
+                .create_request(vec![self.key], &peers, &mut rand::rng()))
+            .unwrap();
+        self.stream_count += 1;
+        let Ok(Ok(mut replies)) = timeout(TIMEOUT, client.follow_records(&request)).await else {
+            return Fault::Entry;
+        };
+        let (mut reply_timeout, mut unread_mint) = (TIMEOUT, None);
+        let fault = loop {
+            match timeout(reply_timeout, replies.next()).await {
+                Ok(Some(Ok(RecordReply::Update(update)))) => {
+                    if !update.answers.is_empty() {
+                        self.fault_count = 0;
+                    }
+                    let seal = update.proof.header.shard_summary().unwrap().1.minted_seal;
+                    let progress = self.reader.accept_update(&query, *update, |_| true);
+                    if !progress.unwrap().records.is_empty() {
+                        self.paid_at.get_or_insert_with(Instant::now);
+                    }
+                    unread_mint = [unread_mint, Some(seal)]
+                        .into_iter()
+                        .flatten()
+                        .find(|seal| seal.leaf_count > self.reader.next_position());
+                    if unread_mint.is_some_and(|unread| {
+                        Duration::from_millis(seal.active_time_ms - unread.active_time_ms) > TIMEOUT
+                    }) {
+                        break Fault::Entry;
+                    }
+                }
+                Ok(Some(Ok(RecordReply::Heartbeat))) => {}
+                Ok(Some(Ok(RecordReply::PeerFailed(failure)))) => {
+                    break Fault::Peer(failure.peer_index.into());
+                }
+                Ok(Some(Ok(RecordReply::Expired))) => break Fault::Expired,
+                _ => break Fault::Entry,
+            }
+            reply_timeout = TIMEOUT / 2;
+        };
+        if reply_timeout < TIMEOUT {
+            sleep(FAULT_PAUSE).await;
+        }
+        fault
+    }
+}
