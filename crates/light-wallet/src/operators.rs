@@ -75,10 +75,14 @@ fn sort_operators(network: &Network, viewing_key: &ViewingKey) -> Vec<Operator> 
 }
 
 /// Returns the gateway URLs of a light wallet in order of preference. URLs may repeat.
+///
+/// The gateways of one operator often fail together, so the first of each precede the second of any.
 pub(crate) fn list_gateway_urls(network: &Network, viewing_key: &ViewingKey) -> Vec<String> {
-    let urls = sort_operators(network, viewing_key)
-        .into_iter()
-        .flat_map(|operator| operator.urls);
+    let operators = sort_operators(network, viewing_key).into_iter();
+    let mut urls =
+        Vec::from_iter(operators.flat_map(|operator| operator.urls.into_iter().zip(0..)));
+    urls.sort_by_key(|&(_, rank)| rank);
+    let urls = urls.into_iter().map(|(url, _)| url);
     urls.chain(network.gateways.iter().cloned()).collect()
 }
 

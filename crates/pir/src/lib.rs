@@ -35,8 +35,8 @@ pub use manifest::{Cursor, Scope, TagTable};
 pub use messages::{Method, PEER_COUNT};
 pub use note_row::BatchInfo;
 pub use records::{
-    CohortRequest, MAX_SLOT_COUNT, MAX_STREAM_EPOCH_COUNT, Record, RecordProgress, RecordQuery,
-    RecordReader, RecordReply, RecordRequest, RecordUpdate, TableAnswer,
+    CohortRequest, GatewayProgress, MAX_SLOT_COUNT, MAX_STREAM_EPOCH_COUNT, Record, RecordProgress,
+    RecordQuery, RecordReader, RecordReply, RecordRequest, RecordUpdate, TableAnswer,
 };
 pub use table::PayerCiphertext;
 pub use tag_row::{GROUP_OCCURRENCE_COUNT, Lookup, list_tag_days};

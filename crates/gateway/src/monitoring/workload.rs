@@ -2,7 +2,7 @@
 //! unpaid waits.
 
 use std::sync::atomic::AtomicU64;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
@@ -44,6 +44,9 @@ pub struct WorkloadMetrics {
     pub record_stream_ends: CauseCounters,
     pub record_refusals: CauseCounters,
     pub record_passes: PassCounters,
+    pub catch_up_passes: PassCounters,
+    pub peer_stream_ends: CauseCounters,
+    peer_seconds: Family<[(&'static str, String); 2], Counter<f64, AtomicU64>>,
     pub table_passes: PassCounters,
 }
 
@@ -87,6 +90,15 @@ impl CauseCounters {
 }
 
 impl WorkloadMetrics {
+    /// Records that a gateway of `operator` has been in `condition` for `duration`.
+    pub fn add_peer_time(&self, operator: &str, condition: &str, duration: Duration) {
+        let labels = [
+            ("operator", operator.into()),
+            ("condition", condition.into()),
+        ];
+        (self.peer_seconds.get_or_create(&labels)).inc_by(duration.as_secs_f64());
+    }
+
     pub(crate) fn register(&self, registry: &mut Registry) {
         for (stage, event, histogram) in [
             ("sealed", "all of its batches have arrived", &self.sealed),
@@ -108,6 +120,17 @@ impl WorkloadMetrics {
         (self.table_passes).register(registry.sub_registry_with_prefix("table"));
         let registry = registry.sub_registry_with_prefix("record");
         self.record_passes.register(registry);
+        (self.catch_up_passes).register(registry.sub_registry_with_prefix("catch_up"));
+        registry.register(
+            "peer_seconds",
+            "Time for which the gateways of other operators were not current",
+            self.peer_seconds.clone(),
+        );
+        registry.register(
+            "peer_stream_ends",
+            "Streams of cohorts that have left a peer's gateway",
+            self.peer_stream_ends.0.clone(),
+        );
         registry.register(
             "slots",
             "Slots of the open standing queries, as an entry gateway or as a peer",

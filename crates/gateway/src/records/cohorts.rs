@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::{FutureExt, Stream, StreamExt, TryFutureExt, stream};
+use futures::{FutureExt, Stream, StreamExt, stream};
 use shardnote_api::ApiError;
 use shardnote_api::proto::Payload;
 use shardnote_pir::operator::records::{
@@ -39,7 +39,7 @@ pub(super) struct NewMember {
 pub(super) struct CohortRunner {
     pub state: Arc<RecordState>,
     pub passes: PassQueue,
-    pub peers: CohortPeers,
+    pub peers: Arc<CohortPeers>,
     pub created_at: Instant,
 }
 
@@ -87,14 +87,11 @@ impl CohortRunner {
     /// Returns the messages of all `sources`, each with the index of its source. `None` stands for
     /// the end of a source's stream.
     fn open_sources(
-        self: &Arc<Self>,
+        &self,
         (own_shares, peer_requests): CohortSources,
     ) -> impl Stream<Item = (usize, Option<Option<TableAnswer>>)> + Unpin + use<> {
-        let peer_streams = peer_requests.into_iter().map(|request| {
-            let runner = self.clone();
-            let open_stream = async move { runner.peers.open_stream(&request).await };
-            open_stream.try_flatten_stream().boxed()
-        });
+        let peer_streams =
+            (peer_requests.into_iter()).map(|request| self.peers.stream_answers(request));
         let sources = [self.passes.stream_answers(own_shares)]
             .into_iter()
             .chain(peer_streams);
@@ -108,6 +105,7 @@ impl CohortRunner {
     /// include the members that left.
     async fn run_cohort(self: Arc<Self>, members: Vec<NewMember>, slot_count: usize) {
         let (epoch, started_at) = (self.state.epoch, Instant::now());
+        let first_live_position = *self.state.table_end.borrow();
         let (requests, mut reservations): (Vec<_>, Vec<_>) = (members.into_iter())
             .map(|member| {
                 let reservation = Arc::new(member.reservation);
@@ -139,6 +137,7 @@ impl CohortRunner {
                     Some(answer) => {
                         if source_index != OWN_SOURCE_INDEX
                             && let Some(answer) = &answer
+                            && answer.end_position() > first_live_position
                             && let Some(time_ms) = self.state.read_ledger().find_seal_time(answer)
                         {
                             self.state.metrics.peer_answered.observe_age(time_ms);
@@ -149,10 +148,13 @@ impl CohortRunner {
                 }
                 next = messages.next().now_or_never().flatten();
             }
-            let ledger = self.state.read_ledger();
-            cohort.send_replies(&ledger, started_at.elapsed(), |(sender, _), reply| {
-                self.send_reply(&ledger, sender, reply)
-            });
+            let (conditions, ledger) = (self.peers.conditions(), self.state.read_ledger());
+            cohort.send_replies(
+                &ledger,
+                &conditions,
+                started_at.elapsed(),
+                |(sender, _), reply| self.send_reply(&ledger, sender, reply),
+            );
         }
     }
 

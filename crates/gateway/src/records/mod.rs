@@ -7,6 +7,7 @@ mod feed;
 mod measurement;
 mod passes;
 mod peers;
+mod schedule;
 
 use std::convert::Infallible;
 use std::sync::{Arc, RwLock, RwLockReadGuard, RwLockWriteGuard};
@@ -17,14 +18,18 @@ use shardnote_api::proto::{Payload, records_server};
 use shardnote_api::server::ConnectionQuota;
 use shardnote_api::service::{PayloadStream, decode_request, get_client_quota};
 use shardnote_api::{ApiError, ClientOptions};
+use shardnote_pir::messages::PeerFailure;
 use shardnote_pir::operator::OperatorIdentity;
-use shardnote_pir::operator::records::{PreparedSeal, RecentLedger};
+use shardnote_pir::operator::records::{
+    Admission, DOWN_EPOCH_PERCENTAGE, EntryFailure, PreparedSeal, RecentLedger,
+};
 use shardnote_pir::{CohortRequest, MAX_SLOT_COUNT, RecordReply, RecordRequest};
 use shardnote_protocol::chain::ChainId;
 use shardnote_protocol::network::Network;
 use shardnote_protocol::operator::OperatorKey;
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
+use tokio::time::timeout;
 use tonic::{Request, Response, Status};
 
 use self::cohorts::{CohortRunner, NewMember};
@@ -73,6 +78,7 @@ pub struct RecordService {
     state: Arc<RecordState>,
     identity: Arc<OperatorIdentity>,
     passes: PassQueue,
+    peers: Arc<CohortPeers>,
     new_members: mpsc::Sender<NewMember>,
     /// Each slot counts as one byte.
     capacity: SharedCapacity,
@@ -139,10 +145,17 @@ impl RecordService {
             metrics: workers.metrics.clone(),
         });
         let passes = PassQueue::start(state.clone(), &workers.scheduler, tasks);
+        let peers = CohortPeers::start(
+            network,
+            operator_key,
+            client_options,
+            (&state, &passes),
+            tasks,
+        );
         let runner = CohortRunner {
             state: state.clone(),
             passes: passes.clone(),
-            peers: CohortPeers::new(network, operator_key, client_options, state.epoch),
+            peers: peers.clone(),
             created_at: tokio::time::Instant::now(),
         };
         let (new_members, receiver) = mpsc::channel(MAX_NEW_MEMBER_COUNT);
@@ -151,6 +164,7 @@ impl RecordService {
             state,
             identity: Arc::new(OperatorIdentity::new(*genesis.id(), operator_key.clone())),
             passes,
+            peers,
             new_members,
             capacity: SharedCapacity::new(MAX_TOTAL_SLOT_COUNT),
         }
@@ -162,7 +176,7 @@ impl RecordService {
         quota: &ConnectionQuota,
         slot_count: usize,
     ) -> Result<SlotReservation, ApiError> {
-        if self.passes.is_late() {
+        if self.passes.progress().is_full {
             self.count_refusal("late");
             let detail = "the passes over the record tables are late".into();
             return Err(ApiError::Overloaded { detail });
@@ -182,6 +196,45 @@ impl RecordService {
         })
     }
 
+    /// Returns the only reply to `request`, if it cannot start. While no choice of peers would let it
+    /// start, it waits without any pass, which also spaces the wallet's retries.
+    async fn check_request(
+        &self,
+        request: &RecordRequest,
+    ) -> Result<Option<RecordReply>, ApiError> {
+        let refuse_as_entry = || {
+            self.count_refusal("entry_failed");
+            let detail = EntryFailure.to_string();
+            ApiError::Unreachable { detail }
+        };
+        let shard = request.shard;
+        if !self.state.read_ledger().is_ready(shard) {
+            self.count_refusal("not_ready");
+            let detail = format!("the gateway has no recent seal or no block of shard={shard}");
+            return Err(ApiError::NotFound { detail });
+        }
+        if self.peers.conditions().is_entry_behind {
+            return Err(refuse_as_entry());
+        }
+        let decision = self.peers.wait_for_conditions(|conditions| {
+            let admission = conditions.check_admission(&request.peers);
+            matches!(admission, Admission::Start | Admission::ReplacePeer(_))
+        });
+        drop(timeout(self.state.epoch * DOWN_EPOCH_PERCENTAGE / 100, decision).await);
+        if !self.state.read_ledger().can_start_stream(request) {
+            self.count_refusal("expired");
+            return Ok(Some(RecordReply::Expired));
+        }
+        let (cause, peer_index) = match self.peers.conditions().check_admission(&request.peers) {
+            Admission::Start => return Ok(None),
+            Admission::ReplacePeer(index) => ("peer_replaced", index as u8),
+            Admission::WaitForPeer(index) => ("peer_failed", index as u8),
+            Admission::WaitForNetwork => return Err(refuse_as_entry()),
+        };
+        self.count_refusal(cause);
+        Ok(Some(RecordReply::PeerFailed(PeerFailure { peer_index })))
+    }
+
     fn count_refusal(&self, cause: &'static str) {
         self.state.metrics.record_refusals.count_event(cause);
     }
@@ -191,6 +244,7 @@ impl RecordService {
 impl records_server::Records for RecordService {
     type FollowRecordsStream = PayloadStream;
     type AnswerCohortStream = PayloadStream;
+    type FollowProgressStream = PayloadStream;
 
     async fn follow_records(
         &self,
@@ -198,16 +252,10 @@ impl records_server::Records for RecordService {
     ) -> Result<Response<PayloadStream>, Status> {
         let quota = get_client_quota(&request)?;
         let request: RecordRequest = decode_request(request.get_ref())?;
-        let (shard, slot_count) = (request.shard, request.count_slots().map_err(convert_error)?);
-        let ledger = self.state.read_ledger();
-        if !ledger.is_ready(shard) {
-            self.count_refusal("not_ready");
-            let detail = format!("the gateway has no recent seal or no block of shard={shard}");
-            return Err(ApiError::NotFound { detail }.into());
-        }
-        if !ledger.can_start_stream(&request) {
-            self.count_refusal("expired");
-            let reply = Payload::from_value(&RecordReply::Expired);
+        let slot_count = request.count_slots().map_err(convert_error)?;
+        let reservation = self.reserve_slots(&quota, slot_count)?;
+        if let Some(reply) = self.check_request(&request).await? {
+            let reply = Payload::from_value(&reply);
             return Ok(Response::new(stream::iter([Ok(reply)]).boxed()));
         }
         let (replies, mut receiver) = mpsc::channel(MAX_UNSENT_REPLY_COUNT);
@@ -215,7 +263,7 @@ impl records_server::Records for RecordService {
             request,
             slot_count,
             replies,
-            reservation: self.reserve_slots(&quota, slot_count)?,
+            reservation,
         };
         (self.new_members.try_send(member)).map_err(|_| {
             self.count_refusal("full");
@@ -252,5 +300,14 @@ impl records_server::Records for RecordService {
             Ok(Payload::from_value(&message?))
         });
         Ok(Response::new(messages.boxed()))
+    }
+
+    async fn follow_progress(
+        &self,
+        _: Request<Payload>,
+    ) -> Result<Response<PayloadStream>, Status> {
+        let reports = self.passes.stream_progress();
+        let reports = reports.map(|report| Ok(Payload::from_value(&report?)));
+        Ok(Response::new(reports.boxed()))
     }
 }

@@ -1,44 +1,74 @@
-//! The workers that pass over record tables. Cohorts that wait for one table share a pass.
+//! Runs the passes over record tables, and streams their answers.
 
-use std::collections::VecDeque;
 use std::num::NonZero;
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use shardnote_api::server::{Priority, Scheduler};
 use shardnote_api::{ApiError, ResponseStream};
 use shardnote_pir::operator::records::{CohortShares, RecordTable, answer_cohorts};
-use shardnote_pir::{MAX_STREAM_EPOCH_COUNT, TableAnswer};
-use tokio::sync::{Notify, oneshot};
+use shardnote_pir::{GatewayProgress, MAX_STREAM_EPOCH_COUNT, TableAnswer};
+use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, MissedTickBehavior, interval, timeout};
 
+use super::schedule::{Cursor, PassId, PassSchedule};
 use super::{RecordState, Task};
 use crate::tables::convert_error;
 
-/// A pass takes further cohorts until it has this many slots.
-const PASS_SLOT_COUNT: usize = 1024;
 /// A stream of answers has at least this many messages in each epoch.
 const HEARTBEATS_PER_EPOCH: u32 = 2;
+/// A stream of progress has at least this many.
+const REPORTS_PER_EPOCH: u32 = 4;
+const SWEEPS_PER_EPOCH: u32 = 10;
+/// The passes leave out a stream that has this many unread answers.
+const MAX_UNREAD_ANSWER_COUNT: usize = 4;
+/// A process is full once the live passes of two tables in a row have taken this percentage of an
+/// epoch each, which is 3/4 of a tick.
+const FULL_EPOCH_PERCENTAGE: u32 = 30;
 
 /// `None` is a heartbeat.
 pub type AnswerStream = ResponseStream<Option<TableAnswer>>;
 
-/// Each stream of answers has at most one job, so the limit on slots bounds the queue.
+/// Each stream has at most one cursor, so the limit on slots bounds the queue.
 #[derive(Clone)]
-pub struct PassQueue(Arc<QueueState>);
-
-struct QueueState {
-    records: Arc<RecordState>,
-    jobs: Mutex<VecDeque<Job>>,
-    has_jobs: Notify,
+pub struct PassQueue {
+    epoch: Duration,
+    new_cursors: mpsc::UnboundedSender<StreamCursor>,
+    progress: watch::Receiver<GatewayProgress>,
 }
 
-struct Job {
-    table: Arc<RecordTable>,
-    shares: Arc<CohortShares>,
-    reply: oneshot::Sender<TableAnswer>,
-    queued_at: Instant,
+struct StreamCursor {
+    position: u64,
+    slot_count: usize,
+    /// The stream owns them, so that they are freed with its slots.
+    shares: Weak<CohortShares>,
+    answers: mpsc::Sender<Result<Delivery, ApiError>>,
+}
+
+struct Delivery {
+    answer: TableAnswer,
+    /// The stream's queue was full, so it needs a new cursor.
+    is_last: bool,
+}
+
+/// Tells from the duration of the live passes whether the process can take more queries.
+#[derive(Default)]
+struct LoadMeter {
+    busy_since: Option<Instant>,
+    /// The consecutive busy periods that were too long, and the end of the last one.
+    long_periods: Option<(u32, Instant)>,
+}
+
+impl Cursor for StreamCursor {
+    fn position(&self) -> u64 {
+        self.position
+    }
+
+    fn slot_count(&self) -> usize {
+        self.slot_count
+    }
 }
 
 impl PassQueue {
@@ -47,121 +77,202 @@ impl PassQueue {
         scheduler: &Arc<Scheduler>,
         tasks: &mut JoinSet<Task>,
     ) -> Self {
-        let queue = Self(Arc::new(QueueState {
+        let ((new_cursors, receiver), epoch) = (mpsc::unbounded_channel(), records.epoch);
+        let (sender, progress) = watch::channel(GatewayProgress::default());
+        tasks.spawn(dispatch_passes(
             records,
-            jobs: Mutex::default(),
-            has_jobs: Notify::new(),
-        }));
-        for _ in 0..std::thread::available_parallelism().map_or(1, NonZero::get) {
-            tasks.spawn(queue.clone().run_worker(scheduler.clone()));
+            scheduler.clone(),
+            receiver,
+            sender,
+        ));
+        Self {
+            epoch,
+            new_cursors,
+            progress,
         }
-        queue
     }
 
-    /// Tells whether a job has waited for half an epoch, which is longer than a tick.
-    pub fn is_late(&self) -> bool {
-        (self.lock_jobs().front())
-            .is_some_and(|job| job.queued_at.elapsed() > self.0.records.epoch / 2)
+    pub fn progress(&self) -> GatewayProgress {
+        *self.progress.borrow()
     }
 
-    /// Returns the answers of `shares` from each table, with heartbeats. The stream ends after an
-    /// error or after [`MAX_STREAM_EPOCH_COUNT`] epochs.
+    /// Returns the progress at once, at each change, and after each pause.
+    pub fn stream_progress(&self) -> ResponseStream<GatewayProgress> {
+        let (mut progress, pause) = (self.progress.clone(), self.epoch / REPORTS_PER_EPOCH);
+        progress.mark_changed();
+        let reports = stream::unfold(progress, move |mut progress| async move {
+            (timeout(pause, progress.changed()).await.unwrap_or(Ok(()))).ok()?;
+            let report = *progress.borrow_and_update();
+            Some((Ok(report), progress))
+        });
+        reports.boxed()
+    }
+
+    /// Returns the answers of `shares` from each table, with heartbeats. The stream ends after
+    /// [`MAX_STREAM_EPOCH_COUNT`] epochs, and has only heartbeats after an error.
     pub fn stream_answers(&self, shares: CohortShares) -> AnswerStream {
-        let (queue, epoch, first_position) =
-            (self.clone(), self.0.records.epoch, shares.first_position());
-        let shares = Arc::new(shares);
-        let answers = stream::try_unfold(first_position, move |position| {
-            let (queue, shares) = (queue.clone(), shares.clone());
-            async move { queue.answer_next_table(shares, position).await.map(Some) }
+        let (new_cursors, epoch, shares) = (self.new_cursors.clone(), self.epoch, Arc::new(shares));
+        let ((sender, mut receiver), first_position) = (
+            mpsc::channel(MAX_UNREAD_ANSWER_COUNT),
+            shares.first_position(),
+        );
+        // The send fails only while the gateway is stopping.
+        let add_cursor = move |position| {
+            drop(new_cursors.send(StreamCursor {
+                position,
+                slot_count: shares.total_slot_count(),
+                shares: Arc::downgrade(&shares),
+                answers: sender.clone(),
+            }))
+        };
+        add_cursor(first_position);
+        let deliveries = stream::poll_fn(move |context| receiver.poll_recv(context));
+        let answers = deliveries.map(move |delivery| {
+            let Delivery { answer, is_last } = delivery?;
+            if is_last {
+                add_cursor(answer.end_position());
+            }
+            Ok(Some(answer))
         });
         let deadline = Instant::now() + epoch * MAX_STREAM_EPOCH_COUNT;
-        let messages = stream::unfold(Box::pin(answers), move |mut answers| async move {
-            let message = match timeout(epoch / HEARTBEATS_PER_EPOCH, answers.next()).await {
-                Ok(answer) => answer?.map(Some),
-                Err(_) => Ok(None),
-            };
-            (Instant::now() < deadline).then_some((message, answers))
+        let messages = stream::unfold(answers, move |mut answers| async move {
+            let message = timeout(epoch / HEARTBEATS_PER_EPOCH, answers.next()).await;
+            (Instant::now() < deadline).then_some((message.unwrap_or(Some(Ok(None)))?, answers))
         });
         // The first heartbeat shows the entry gateway that the stream has started.
         stream::iter([Ok(None)]).chain(messages).boxed()
     }
+}
 
-    /// Returns the answer from the table with the leaf at `position`, and the position after it.
-    async fn answer_next_table(
-        &self,
-        shares: Arc<CohortShares>,
-        position: u64,
-    ) -> Result<(TableAnswer, u64), ApiError> {
-        let records = &self.0.records;
-        let mut table_end = records.table_end.subscribe();
-        let table = loop {
-            let table = records.read_ledger().find_table(position);
-            match table.map_err(convert_error)? {
-                Some(table) => break table,
-                // The wait cannot fail, because `records` owns the sender.
-                None => drop(table_end.changed().await),
+async fn dispatch_passes(
+    records: Arc<RecordState>,
+    scheduler: Arc<Scheduler>,
+    mut new_cursors: mpsc::UnboundedReceiver<StreamCursor>,
+    progress: watch::Sender<GatewayProgress>,
+) -> Task {
+    let core_count = std::thread::available_parallelism().map_or(1, NonZero::get);
+    let (mut schedule, mut passes) = (PassSchedule::default(), JoinSet::new());
+    let (mut table_ends, mut meter) = (records.table_end.subscribe(), LoadMeter::default());
+    let mut sweep_timer = interval(records.epoch / SWEEPS_PER_EPOCH);
+    sweep_timer.set_missed_tick_behavior(MissedTickBehavior::Skip);
+    let get_table_end = || *records.table_end.borrow();
+    loop {
+        tokio::select! {
+            Some(cursor) = new_cursors.recv() => schedule.add_cursor(cursor, get_table_end()),
+            Some(result) = passes.join_next() => {
+                let (pass, cursors) = result??;
+                schedule.finish_pass(pass, cursors, get_table_end());
             }
-        };
-        let ((reply, answer), end_position) = (oneshot::channel(), table.end_position());
-        self.lock_jobs().push_back(Job {
-            table,
-            shares,
-            reply,
-            queued_at: Instant::now(),
-        });
-        self.0.has_jobs.notify_one();
-        let answer = answer.await.map_err(|_| ApiError::Unreachable {
-            detail: "the gateway is stopping".into(),
-        })?;
-        Ok((answer, end_position))
-    }
-
-    async fn run_worker(self, scheduler: Arc<Scheduler>) -> Task {
-        loop {
-            self.0.has_jobs.notified().await;
-            // A new table wakes all cohorts at once, and a pass for only the first would be wasted.
-            tokio::time::sleep(self.0.records.epoch / 500).await;
-            let queue = self.clone();
-            // A pass that leaves jobs wakes the next worker.
-            scheduler
-                .run_task(Priority::Wait, move || queue.run_pass())
-                .await?;
-        }
-    }
-
-    /// Answers the oldest job and further ones of its table.
-    fn run_pass(&self) {
-        let mut queue = self.lock_jobs();
-        let Some(table) = queue.front().map(|job| job.table.clone()) else {
-            return;
-        };
-        let (mut jobs, mut slot_count, mut index) = (Vec::new(), 0, 0);
-        while index < queue.len() && slot_count < PASS_SLOT_COUNT {
-            if Arc::ptr_eq(&queue[index].table, &table) {
-                slot_count += queue[index].shares.total_slot_count();
-                jobs.extend(queue.remove(index));
-            } else {
-                index += 1;
+            _ = sweep_timer.tick() => {
+                schedule.retain_cursors(|cursor: &StreamCursor| !cursor.answers.is_closed());
+                schedule.start_sweep();
             }
+            _ = table_ends.changed() => {}
         }
-        if !queue.is_empty() {
-            self.0.has_jobs.notify_one();
+        let ledger = records.read_ledger();
+        // The streams at a position without a table get their error in a pass of their own.
+        let find_end = |position| match ledger.find_table(position) {
+            Ok(table) => table.map(|table| table.end_position()),
+            Err(_) => Some(position.saturating_add(1)),
+        };
+        while passes.len() < core_count
+            && let Some((pass, cursors)) = schedule.start_pass(find_end)
+        {
+            let (table, records) = (ledger.find_table(pass.position), records.clone());
+            let run = move || match table.map_err(convert_error) {
+                Ok(table) => {
+                    let table = table.expect("the schedule has found it");
+                    (pass, run_pass(&records, &table, pass, cursors))
+                }
+                Err(error) => {
+                    for cursor in cursors {
+                        drop(cursor.answers.try_send(Err(error.clone())));
+                    }
+                    (pass, Vec::new())
+                }
+            };
+            let scheduler = scheduler.clone();
+            passes.spawn(async move { scheduler.run_task(Priority::Wait, run).await });
         }
-        drop(queue);
-        let (cohorts, metrics) = (
-            Vec::from_iter(jobs.iter().map(|job| &*job.shares)),
-            &self.0.records.metrics,
-        );
-        let answers =
-            (metrics.record_passes).measure_pass(slot_count, || answer_cohorts(&table, &cohorts));
-        for (job, answer) in jobs.into_iter().zip(answers) {
+        let table_end = ledger.get_table_end();
+        let answered_position = schedule.get_answered_position(table_end);
+        let is_busy = answered_position < table_end;
+        let report = GatewayProgress {
+            answered_position,
+            is_full: meter.update(is_busy, records.epoch, Instant::now()),
+        };
+        progress.send_if_modified(|old| std::mem::replace(old, report) != report);
+    }
+}
+
+/// Sends the answers from `table` to the open streams of `cursors`. Returns those that continue.
+fn run_pass(
+    records: &RecordState,
+    table: &RecordTable,
+    pass: PassId,
+    cursors: Vec<StreamCursor>,
+) -> Vec<StreamCursor> {
+    let (shares, cursors): (Vec<_>, Vec<_>) = (cursors.into_iter())
+        .filter_map(|cursor| Some((cursor.shares.upgrade()?, cursor)))
+        .unzip();
+    let (cohorts, metrics) = (
+        Vec::from_iter(shares.iter().map(Arc::as_ref)),
+        &records.metrics,
+    );
+    let counters = match pass.is_live {
+        true => &metrics.record_passes,
+        false => &metrics.catch_up_passes,
+    };
+    let slot_count = cursors.iter().map(Cursor::slot_count).sum();
+    let answers = counters.measure_pass(slot_count, || answer_cohorts(table, &cohorts));
+    let cursors = (cursors.into_iter().zip(answers)).filter_map(|(mut cursor, answer)| {
+        if pass.is_live {
             metrics.answered.observe_age(table.seal_timestamp_ms());
-            // The stream may have been cancelled.
-            drop(job.reply.send(answer));
         }
-    }
+        let is_last = cursor.answers.capacity() == 1;
+        (cursor.answers.try_send(Ok(Delivery { answer, is_last }))).ok()?;
+        cursor.position = table.end_position();
+        (!is_last).then_some(cursor)
+    });
+    cursors.collect()
+}
 
-    fn lock_jobs(&self) -> MutexGuard<'_, VecDeque<Job>> {
-        self.0.jobs.lock().expect("no holder panics")
+impl LoadMeter {
+    /// `is_busy` tells whether a live stream waits for a built table. Returns whether the process is full.
+    fn update(&mut self, is_busy: bool, epoch: Duration, now: Instant) -> bool {
+        let max_duration = epoch * FULL_EPOCH_PERCENTAGE / 100;
+        if is_busy {
+            self.busy_since.get_or_insert(now);
+        } else if let Some(start) = self.busy_since.take() {
+            let count = self.long_periods.map_or(0, |(count, _)| count) + 1;
+            self.long_periods = (now >= start + max_duration).then_some((count, now));
+        }
+        (self.busy_since).is_some_and(|start| now >= start + 2 * max_duration)
+            || (self.long_periods).is_some_and(|(count, end)| count >= 2 && now < end + epoch)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn process_is_full_while_its_live_passes_stay_long() {
+        let (mut meter, start) = (LoadMeter::default(), Instant::now());
+        for (time_ms, is_busy, expected) in [
+            (0, true, false),
+            (350, false, false),
+            (400, true, false),
+            (750, false, true),
+            (800, true, true),
+            (900, false, false),
+            (1200, true, false),
+            (1800, true, true),
+            (1850, false, false),
+        ] {
+            let now = start + Duration::from_millis(time_ms);
+            let is_full = meter.update(is_busy, Duration::from_secs(1), now);
+            assert_eq!(is_full, expected, "time_ms={time_ms}");
+        }
     }
 }

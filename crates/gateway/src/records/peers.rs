@@ -1,89 +1,268 @@
-//! Opens the streams of a cohort at the other operators of the network file, and at no other address.
+//! Follows the progress of the other operators' gateways, and streams a cohort's answers from the
+//! best of them. It connects to the URLs of the network file, and to no other address.
 
-use std::collections::BTreeMap;
-use std::sync::Mutex;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
+use futures::{StreamExt, TryFutureExt, stream};
 use shardnote_api::{ApiError, ClientOptions, GatewayClient};
-use shardnote_pir::CohortRequest;
-use shardnote_pir::messages::PublicKeyBytes;
+use shardnote_pir::operator::records::{Condition, PeerConditions, PeerTracker};
+use shardnote_pir::{CohortRequest, GatewayProgress, TableAnswer};
 use shardnote_protocol::network::Network;
 use shardnote_protocol::operator::OperatorKey;
-use tokio::time::{Instant, timeout};
+use tokio::sync::watch;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep};
 
-use super::passes::AnswerStream;
+use super::passes::{AnswerStream, PassQueue};
+use super::{RecordState, Task};
 use crate::committee::OperatorGateways;
+use crate::monitoring::WorkloadMetrics;
 
 const ANSWER_COHORT_METHOD: &str = "/shardnote.v1.Records/AnswerCohort";
-/// For this many epochs after a failure, a gateway is tried only after the operator's others.
-const BACKOFF_EPOCH_COUNT: u32 = 10;
-
-/// The gateways of one operator, each with the time of its last failure.
-struct Peer {
-    gateways: Vec<(GatewayClient, Mutex<Option<Instant>>)>,
-    cohort_count: AtomicUsize,
-}
+const FOLLOW_PROGRESS_METHOD: &str = "/shardnote.v1.Records/FollowProgress";
+const CHECKS_PER_EPOCH: u32 = 20;
+const RECONNECTS_PER_EPOCH: u32 = 4;
+/// The cohorts leave a late gateway within this percentage of an epoch, and not all at once.
+const MOVE_EPOCH_PERCENTAGE: u32 = 15;
 
 pub struct CohortPeers {
-    peers: BTreeMap<PublicKeyBytes, Peer>,
+    /// In the order of [`PeerConditions::operators`], each with the number of its streams so far.
+    operators: Vec<(OperatorGateways, AtomicUsize)>,
+    tracker: Mutex<PeerTracker>,
+    conditions: watch::Sender<Arc<PeerConditions>>,
+    created_at: Instant,
     epoch: Duration,
+    metrics: Arc<WorkloadMetrics>,
+}
+
+/// One cohort's queries at one operator.
+struct PeerSource {
+    peers: Arc<CohortPeers>,
+    operator_index: usize,
+    /// Its positions are at least that of the next table.
+    request: CohortRequest,
+    /// The index of a gateway, and its stream.
+    stream: Option<(usize, AnswerStream)>,
+    /// The gateways that have refused or ended the stream.
+    failed_indexes: Vec<usize>,
 }
 
 impl CohortPeers {
-    pub fn new(
+    pub(super) fn start(
         network: &Network,
         own_key: &OperatorKey,
         client_options: &ClientOptions,
-        epoch: Duration,
-    ) -> Self {
+        (state, passes): (&RecordState, &PassQueue),
+        tasks: &mut JoinSet<Task>,
+    ) -> Arc<Self> {
         let operators = (network.list_public_operators())
             .filter(|operator| operator.public_key != own_key.public_key());
-        let peers = operators.map(|operator| {
-            let gateways = OperatorGateways::new(network, operator, Some(own_key), client_options);
-            let gateways = gateways
-                .clients
-                .into_iter()
-                .map(|client| (client, Mutex::default()));
-            let peer = Peer {
-                gateways: gateways.collect(),
-                cohort_count: AtomicUsize::new(0),
-            };
-            (operator.encryption_key.0, peer)
+        let (keys, operators): (Vec<_>, Vec<_>) = operators
+            .map(|operator| {
+                let gateways =
+                    OperatorGateways::new(network, operator, Some(own_key), client_options);
+                let key = (operator.encryption_key.0, gateways.clients.len());
+                (key, (gateways, AtomicUsize::new(0)))
+            })
+            .unzip();
+        let mut tracker = PeerTracker::new(state.epoch, keys.into_iter());
+        let peers = Arc::new(Self {
+            operators,
+            conditions: watch::Sender::new(tracker.compute_conditions(0, Duration::ZERO).into()),
+            tracker: Mutex::new(tracker),
+            created_at: Instant::now(),
+            epoch: state.epoch,
+            metrics: state.metrics.clone(),
         });
-        Self {
-            peers: peers.collect(),
-            epoch,
+        for (operator_index, (gateways, _)) in peers.operators.iter().enumerate() {
+            for gateway_index in 0..gateways.clients.len() {
+                tasks.spawn(
+                    peers
+                        .clone()
+                        .follow_progress((operator_index, gateway_index)),
+                );
+            }
+        }
+        tasks.spawn(peers.clone().update_conditions(passes.clone()));
+        peers
+    }
+
+    pub fn conditions(&self) -> Arc<PeerConditions> {
+        self.conditions.borrow().clone()
+    }
+
+    /// Returns once `is_reached` holds for the conditions.
+    pub async fn wait_for_conditions(&self, is_reached: impl Fn(&PeerConditions) -> bool) {
+        let mut conditions = self.conditions.subscribe();
+        // The wait cannot fail, because `self` owns the sender.
+        drop(
+            conditions
+                .wait_for(|conditions| is_reached(conditions))
+                .await,
+        );
+    }
+
+    /// Returns the messages of `request`. If a gateway fails or is late, they continue without a gap
+    /// from another one of the same operator.
+    pub fn stream_answers(self: &Arc<Self>, request: CohortRequest) -> AnswerStream {
+        let operator_key = request.queries.first().map(|(_, key)| key.operator_key);
+        let Some(operator_index) =
+            (self.conditions().operators.iter()).position(|(key, _)| Some(*key) == operator_key)
+        else {
+            let detail = "the network file lists no gateway of the peer".into();
+            return stream::iter([Err(ApiError::NotFound { detail })]).boxed();
+        };
+        let source = PeerSource {
+            peers: self.clone(),
+            operator_index,
+            request,
+            stream: None,
+            failed_indexes: Vec::new(),
+        };
+        let messages = stream::try_unfold(source, |mut source| async move {
+            Ok(Some((source.receive_message().await?, source)))
+        });
+        messages.boxed()
+    }
+
+    fn get_client(&self, (operator_index, gateway_index): (usize, usize)) -> &GatewayClient {
+        &self.operators[operator_index].0.clients[gateway_index]
+    }
+
+    async fn follow_progress(self: Arc<Self>, gateway: (usize, usize)) -> Task {
+        let accept_progress = |progress: Option<GatewayProgress>| {
+            (self.lock_tracker()).accept_progress(gateway, progress, self.created_at.elapsed())
+        };
+        loop {
+            let call = (self.get_client(gateway)).stream_with_payload(FOLLOW_PROGRESS_METHOD, &());
+            if let Ok(mut reports) = call.await {
+                while let Some(Ok(progress)) = reports.next().await {
+                    accept_progress(Some(progress));
+                }
+            }
+            accept_progress(None);
+            sleep(self.epoch / RECONNECTS_PER_EPOCH).await;
         }
     }
 
-    /// Opens the stream of `request`. Consecutive cohorts use the operator's gateways in turn.
-    pub async fn open_stream(&self, request: &CohortRequest) -> Result<AnswerStream, ApiError> {
-        let mut error = ApiError::NotFound {
-            detail: "the network file lists no gateway of the peer".into(),
-        };
-        let operator_key = request.queries.first().map(|(_, key)| key.operator_key);
-        let Some(peer) = operator_key.and_then(|key| self.peers.get(&key)) else {
-            return Err(error);
-        };
-        let (mut healthy, failed): (Vec<_>, Vec<_>) =
-            peer.gateways.iter().partition(|(_, failed_at)| {
-                let failed_at = *failed_at.lock().expect("no holder panics");
-                failed_at.is_none_or(|time| time.elapsed() > self.epoch * BACKOFF_EPOCH_COUNT)
-            });
-        let first_index = peer.cohort_count.fetch_add(1, Ordering::Relaxed) % healthy.len().max(1);
-        healthy.rotate_left(first_index);
-        for (client, failed_at) in healthy.into_iter().chain(failed) {
-            let call = client.stream_with_payload(ANSWER_COHORT_METHOD, request);
-            error = match timeout(self.epoch, call).await {
-                Ok(Ok(stream)) => return Ok(stream),
-                Ok(Err(error)) => error,
-                Err(_) => ApiError::Unreachable {
-                    detail: format!("no response within timeout={:?}", self.epoch),
-                },
-            };
-            *failed_at.lock().expect("no holder panics") = Some(Instant::now());
+    async fn update_conditions(self: Arc<Self>, passes: PassQueue) -> Task {
+        let interval = self.epoch / CHECKS_PER_EPOCH;
+        loop {
+            let started_at = Instant::now();
+            sleep(interval).await;
+            // After a pause of this process, the peers' reports must be read before their timeouts.
+            if started_at.elapsed() > 4 * interval {
+                sleep(interval).await;
+            }
+            let own_position = passes.progress().answered_position;
+            let conditions =
+                (self.lock_tracker()).compute_conditions(own_position, self.created_at.elapsed());
+            for ((operator, _), (_, statuses)) in self.operators.iter().zip(&conditions.operators) {
+                for condition in statuses.iter().map(|status| status.condition) {
+                    if condition != Condition::Current {
+                        let (name, duration) = (condition.name(), started_at.elapsed());
+                        (self.metrics).add_peer_time(&operator.name, name, duration);
+                    }
+                }
+            }
+            if *self.conditions() != conditions {
+                self.conditions.send_replace(conditions.into());
+            }
         }
-        Err(error)
     }
+
+    fn lock_tracker(&self) -> MutexGuard<'_, PeerTracker> {
+        self.tracker.lock().expect("no holder panics")
+    }
+}
+
+impl PeerSource {
+    async fn receive_message(&mut self) -> Result<Option<TableAnswer>, ApiError> {
+        loop {
+            let (gateway_index, mut stream) = match self.stream.take() {
+                Some(stream) => stream,
+                None => self.open_stream()?,
+            };
+            let message = tokio::select! {
+                biased;
+                message = stream.next() => message,
+                () = Self::wait_for_better_gateway(
+                    &self.peers,
+                    (self.operator_index, gateway_index),
+                    &self.failed_indexes,
+                ) => {
+                    self.peers.metrics.peer_stream_ends.count_event("late");
+                    continue;
+                }
+            };
+            if let Some(Ok(answer)) = message {
+                let next_position = answer.as_ref().map_or(0, TableAnswer::end_position);
+                for (position, _) in &mut self.request.queries {
+                    *position = next_position.max(*position);
+                }
+                self.stream = Some((gateway_index, stream));
+                return Ok(answer);
+            }
+            (self.peers.metrics.peer_stream_ends).count_event(match message {
+                Some(Err(ApiError::Overloaded { .. })) => "overloaded",
+                Some(Err(ApiError::NotFound { .. })) => "expired",
+                _ => "failed",
+            });
+            self.failed_indexes.push(gateway_index);
+        }
+    }
+
+    /// Consecutive cohorts use the operator's best gateways in turn.
+    fn open_stream(&self) -> Result<(usize, AnswerStream), ApiError> {
+        let conditions = self.peers.conditions();
+        let candidates = || list_candidates(&conditions, self.operator_index, &self.failed_indexes);
+        let best = candidates().map(|(_, condition)| condition).min();
+        let indexes = Vec::from_iter(
+            candidates()
+                .filter_map(|(index, condition)| (Some(condition) == best).then_some(index)),
+        );
+        let turn = (self.peers.operators[self.operator_index].1).fetch_add(1, Ordering::Relaxed);
+        let Some(&index) = indexes.get(turn % indexes.len().max(1)) else {
+            let detail = "every gateway of the peer has failed".into();
+            return Err(ApiError::Unreachable { detail });
+        };
+        let client = self.peers.get_client((self.operator_index, index)).clone();
+        let request = self.request.clone();
+        let call =
+            async move { (client.stream_with_payload(ANSWER_COHORT_METHOD, &request)).await };
+        Ok((index, call.try_flatten_stream().boxed()))
+    }
+
+    async fn wait_for_better_gateway(
+        peers: &CohortPeers,
+        (operator_index, gateway_index): (usize, usize),
+        failed_indexes: &[usize],
+    ) {
+        let has_better_gateway = |conditions: &PeerConditions| {
+            let condition = conditions.operators[operator_index].1[gateway_index].condition;
+            condition >= Condition::Late
+                && list_candidates(conditions, operator_index, failed_indexes)
+                    .any(|(_, other)| condition.justifies_move_to(other))
+        };
+        loop {
+            peers.wait_for_conditions(has_better_gateway).await;
+            sleep((peers.epoch * MOVE_EPOCH_PERCENTAGE / 100).mul_f64(rand::random())).await;
+            if has_better_gateway(&peers.conditions()) {
+                return;
+            }
+        }
+    }
+}
+
+/// Returns the index and the condition of each gateway of an operator, except `failed_indexes`.
+fn list_candidates(
+    conditions: &PeerConditions,
+    operator_index: usize,
+    failed_indexes: &[usize],
+) -> impl Iterator<Item = (usize, Condition)> {
+    let statuses = conditions.operators[operator_index].1.iter().enumerate();
+    (statuses.filter(|(index, _)| !failed_indexes.contains(index)))
+        .map(|(index, status)| (index, status.condition_for_new_query()))
 }

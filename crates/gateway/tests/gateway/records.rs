@@ -1,6 +1,7 @@
 //! The record service of several operators.
 
 use futures::StreamExt;
+use futures::future::join_all;
 use shardnote_api::{ApiError, ResponseStream};
 use shardnote_pir::messages::PeerFailure;
 use shardnote_pir::{
@@ -118,9 +119,16 @@ async fn streams_the_certified_record_of_a_key_and_names_a_failed_peer() {
     for replies in streams {
         assert_eq!(wait_for_peer_failure(replies).await.peer_index, 0);
     }
-    let name = "record_stream_ends_total{cause=\"peer_failed\"}";
-    wait_until(async || (operators.entry_gateway().get_metric(name).await? >= 4.0).then_some(()))
-        .await;
+    let names = [
+        "record_stream_ends_total{cause=\"peer_failed\"}",
+        "record_refusals_total{cause=\"peer_failed\"}",
+        "record_refusals_total{cause=\"peer_replaced\"}",
+    ];
+    wait_until(async || {
+        let counts = join_all(names.map(|name| operators.entry_gateway().get_metric(name))).await;
+        (counts.into_iter().flatten().sum::<f64>() >= 4.0).then_some(())
+    })
+    .await;
 }
 
 #[tokio::test]

@@ -58,6 +58,8 @@ pub(super) struct Listener {
     stream: Option<(RecordStream, Slots)>,
     /// The faults of streams since the last answer from a table.
     fault_count: usize,
+    /// Whether an entry gateway has lacked the next table since the last answer.
+    has_expired: bool,
     /// The timestamp of the newest block, and the least monotonic time minus timestamp of any.
     timestamp_ms: u64,
     min_delay_ms: i128,
@@ -97,6 +99,7 @@ impl Listener {
             updates: UpdateChain::new(&pool.context, cursor),
             stream: None,
             fault_count: 0,
+            has_expired: false,
             received_at: Duration::ZERO,
             resume_at: Duration::ZERO,
             unreached_fence: None,
@@ -164,7 +167,13 @@ impl Listener {
             return Ok(Step::Idle);
         }
         let result = match event {
-            Ok(Event::Expired) => return Ok(Step::Gap),
+            Ok(Event::Expired) if self.has_expired => return Ok(Step::Gap),
+            // The gateway may just have restarted, and a complete sync costs more than a whole wait.
+            Ok(Event::Expired) => {
+                self.has_expired = true;
+                let height = self.updates.reader().height();
+                Err(GatewayFault::Behind { height }.into())
+            }
             Ok(Event::Heartbeat) => Ok(Step::Idle),
             Ok(Event::Update(update)) => self.store_update(pool, &stream, &slots, *update).await,
             Err(fault) => Err(fault.into()),
@@ -292,7 +301,7 @@ impl Listener {
         let is_withholding = self.is_table_withheld(pool, &header);
         self.pause_until_tick(pool, received_at);
         if has_answers {
-            self.fault_count = 0;
+            (self.fault_count, self.has_expired) = (0, false);
         }
         match is_tail_long {
             true => self.search_tail(pool).await?,

@@ -62,6 +62,22 @@ pub struct TableAnswer {
     pub bytes: Vec<u8>,
 }
 
+impl TableAnswer {
+    /// Returns the position after the table's last leaf.
+    pub fn end_position(&self) -> u64 {
+        self.header.end_position
+    }
+}
+
+/// A message of `FollowProgress`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct GatewayProgress {
+    /// The gateway has answered the tables before this position, except for streams that catch up.
+    pub answered_position: u64,
+    /// It refuses new queries.
+    pub is_full: bool,
+}
+
 /// The request of `AnswerCohort`. Each message of the response is an `Option<TableAnswer>`.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct CohortRequest {

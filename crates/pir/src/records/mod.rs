@@ -11,8 +11,8 @@ mod reader;
 pub use self::{
     format::{MAX_SLOT_COUNT, Record},
     messages::{
-        CohortRequest, MAX_STREAM_EPOCH_COUNT, RecordReply, RecordRequest, RecordUpdate,
-        TableAnswer,
+        CohortRequest, GatewayProgress, MAX_STREAM_EPOCH_COUNT, RecordReply, RecordRequest,
+        RecordUpdate, TableAnswer,
     },
     reader::{RecordProgress, RecordQuery, RecordReader},
 };

@@ -20,10 +20,10 @@ use shardnote_protocol::{
 
 use super::{Fault, MemoryOperators};
 use crate::{
-    RecordReader, RecordReply, RecordRequest,
+    GatewayProgress, RecordReader, RecordReply, RecordRequest,
     operator::records::{
-        Cohort, CohortShares, CohortSources, MemberReply, RecentLedger, SealedBatch, TableBuilder,
-        answer_cohorts,
+        Cohort, CohortShares, CohortSources, MemberReply, PeerTracker, RecentLedger, SealedBatch,
+        TableBuilder, answer_cohorts,
     },
 };
 
@@ -38,6 +38,8 @@ pub struct MemoryRecords {
 pub struct MemoryCohort {
     cohort: Cohort<usize>,
     entry_index: usize,
+    /// Has one gateway for each operator but the entry gateway's.
+    tracker: PeerTracker,
     /// Of each source: its operator's index, its shares, and a leaf of its next table.
     sources: Vec<(usize, CohortShares, u64)>,
     expired_members: Vec<usize>,
@@ -121,13 +123,23 @@ impl MemoryRecords {
         let (requests, expired): (Vec<_>, Vec<_>) = (requests.into_iter().zip(0..))
             .partition(|(request, _)| self.ledger.can_start_stream(request));
         let (cohort, sources) = Cohort::new(requests, slot_count, self.epoch);
+        let peer_keys = list_peer_indexes(operators, entry_index)
+            .map(|index| (operators.identities()[index].public_key(), 1));
         MemoryCohort {
+            tracker: PeerTracker::new(self.epoch, peer_keys),
             cohort,
             entry_index,
             sources: open_sources(operators, entry_index, sources),
             expired_members: Vec::from_iter(expired.into_iter().map(|(_, index)| index)),
         }
     }
+}
+
+fn list_peer_indexes(
+    operators: &MemoryOperators,
+    entry_index: usize,
+) -> impl Iterator<Item = usize> {
+    (0..operators.identities().len()).filter(move |&index| index != entry_index)
 }
 
 fn open_sources(
@@ -193,10 +205,20 @@ impl MemoryCohort {
                 self.cohort.accept_message(source_index, Some(answer), now);
             }
         }
+        let progress = GatewayProgress {
+            answered_position: records.ledger.get_table_end(),
+            is_full: false,
+        };
+        for (peer_index, index) in list_peer_indexes(operators, self.entry_index).enumerate() {
+            if operators.get_fault(index) != Some(Fault::Unreachable) {
+                (self.tracker).accept_progress((peer_index, 0), Some(progress), now);
+            }
+        }
+        let conditions = (self.tracker).compute_conditions(progress.answered_position, now);
         let expired = self.expired_members.drain(..);
         let mut replies = Vec::from_iter(expired.map(|index| (index, Ok(RecordReply::Expired))));
         self.cohort
-            .send_replies(&records.ledger, now, |&index, reply| {
+            .send_replies(&records.ledger, &conditions, now, |&index, reply| {
                 replies.push((index, reply));
                 true
             });

@@ -362,7 +362,7 @@ fn members_that_a_failed_peer_ended_leave_the_passes_and_the_others_miss_no_reco
     world.operators.set_fault(4, Some(Fault::Unreachable));
     // The first table is answered before the sources are replaced, and minted afterward.
     world.seal_batches(EPOCH_MS, &batches[..1]);
-    world.take_replies(&mut cohort, 1000);
+    world.take_replies(&mut cohort, 500);
     let mut replies = world.take_replies(&mut cohort, 300);
     assert_eq!(cohort.count_answered_slots(), 3 * 4 * 2);
     world.seal_batches(EPOCH_MS, &batches[1..]);

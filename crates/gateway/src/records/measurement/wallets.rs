@@ -50,8 +50,11 @@ impl Wallet {
         operator_indexes.shuffle(&mut rand::rng());
         let mut url_indexes = Vec::from_iter(0..network.operators[0].urls.len());
         url_indexes.shuffle(&mut rand::rng());
-        let gateways = (operator_indexes.iter())
-            .flat_map(|&operator| url_indexes.iter().map(move |&url| (operator, url)));
+        let gateways = (url_indexes.iter()).flat_map(|&url| {
+            operator_indexes
+                .iter()
+                .map(move |&operator| (operator, url))
+        });
         Self {
             gateways: gateways.collect(),
             network,

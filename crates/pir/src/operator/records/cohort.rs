@@ -9,6 +9,7 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 use shardnote_protocol::chain::ShardId;
 
 use super::{
+    conditions::{BEHIND_EPOCH_PERCENTAGE, Condition, LATE_EPOCH_PERCENTAGE, PeerConditions},
     recent::{CheckpointId, RecentLedger},
     shares::CohortShares,
 };
@@ -23,10 +24,9 @@ use crate::{
 
 /// The index of the entry gateway among the sources. The peers follow it.
 pub const OWN_SOURCE_INDEX: usize = 0;
-/// Rule RECORD-5: a peer fails if it is silent for this percentage of an epoch.
-const SILENCE_EPOCH_PERCENTAGE: u32 = 125;
-/// Rule RECORD-5: a source fails if it lacks a table that others have had for this percentage of an epoch.
-const LAG_EPOCH_PERCENTAGE: u32 = 150;
+/// Rule RECORD-5: whatever it reports, a peer fails if it makes no progress for this percentage of an
+/// epoch. That leaves time to move to another of its gateways, and is less than a wallet's timeout.
+const STALL_EPOCH_PERCENTAGE: u32 = 250;
 /// A member gets a message after at most this percentage of an epoch. It exceeds a tick under load.
 const HEARTBEAT_EPOCH_PERCENTAGE: u32 = 60;
 /// The most answers that a source is ahead of a member, and that wait for a member's shard.
@@ -50,6 +50,7 @@ struct Source {
     has_started: bool,
     /// Starts as the time at which the stream is opened.
     last_message_at: Duration,
+    last_answer_at: Duration,
     has_failed: bool,
 }
 
@@ -179,6 +180,7 @@ impl<T> Cohort<T> {
         let source = &mut self.sources[source_index];
         (source.has_started, source.last_message_at) = (true, now);
         let Some(answer) = answer else { return };
+        source.last_answer_at = now;
         let header = &answer.header;
         let query_count = (source.positions).partition_point(|&first| first < header.end_position);
         source.has_failed |= source.answers.len() == MAX_QUEUED_ANSWER_COUNT
@@ -199,12 +201,14 @@ impl<T> Cohort<T> {
     pub fn send_replies(
         &mut self,
         ledger: &RecentLedger,
+        conditions: &PeerConditions,
         now: Duration,
         mut send: impl FnMut(&T, MemberReply) -> bool,
     ) {
         self.members.retain_mut(|member| {
             let sources = member.shares.map(|(index, _)| &self.sources[index]);
-            let failure = member.combine_answers(sources, self.slot_count, self.epoch, now);
+            let failure = (member.combine_answers(sources, self.slot_count))
+                .or_else(|| member.find_failure(sources, conditions, self.epoch, now));
             // The first reply tells the wallet that all 4 operators have started.
             let has_started = member.last_reply_at.is_some()
                 || failure.is_none() && sources.iter().all(|source| source.has_started);
@@ -240,8 +244,6 @@ impl<T> Member<T> {
         &mut self,
         sources: [&Source; 1 + PEER_COUNT],
         slot_count: usize,
-        epoch: Duration,
-        now: Duration,
     ) -> Option<MemberReply> {
         loop {
             let entries = sources.map(|source| source.find_answer(self.next_position));
@@ -252,8 +254,7 @@ impl<T> Member<T> {
                 Some((third, _)),
             ] = entries
             else {
-                let arrival_times = entries.map(|entry| entry.map(|&(_, time)| time));
-                return find_failure(sources, arrival_times, epoch, now);
+                return None;
             };
             if self.unminted_answers.len() == MAX_QUEUED_ANSWER_COUNT {
                 return Some(Ok(RecordReply::Expired));
@@ -270,6 +271,58 @@ impl<T> Member<T> {
             self.next_position = header.end_position;
             (self.unminted_answers).push_back(TableAnswer { header, bytes });
         }
+    }
+
+    /// Rule RECORD-5: tells which of `sources` has failed to deliver the next table. A peer that is
+    /// late but progresses fails only if another operator would be faster.
+    fn find_failure(
+        &self,
+        sources: [&Source; 1 + PEER_COUNT],
+        conditions: &PeerConditions,
+        epoch: Duration,
+        now: Duration,
+    ) -> Option<MemberReply> {
+        let [own, peers @ ..] = sources;
+        let [own_time, peer_times @ ..] =
+            sources.map(|source| Some(source.find_answer(self.next_position)?.1));
+        let is_older = |time: Duration, percentage: u32| now >= time + epoch * percentage / 100;
+        // One peer alone may be lying about a new table.
+        let earlier_times = (peer_times.into_iter().flatten())
+            .filter(|&time| is_older(time.max(own.last_answer_at), BEHIND_EPOCH_PERCENTAGE));
+        if own_time.is_none()
+            && (own.has_failed || conditions.is_entry_behind || earlier_times.count() > 1)
+        {
+            return Some(Err(EntryFailure));
+        }
+        let is_silent = |peer: &Source| {
+            peer.has_failed || is_older(peer.last_message_at, LATE_EPOCH_PERCENTAGE)
+        };
+        let has_failed = |peer: &Source, key: &SealedKey| {
+            let stalled_since =
+                own_time.map_or(peer.last_message_at, |time| time.max(peer.last_answer_at));
+            if peer.has_failed || is_older(stalled_since, STALL_EPOCH_PERCENTAGE) {
+                return true;
+            }
+            if own_time.is_none() && !is_silent(peer) {
+                return false;
+            }
+            let is_trickling = own_time.is_some_and(|time| is_older(time, STALL_EPOCH_PERCENTAGE));
+            match conditions.get_condition(key) {
+                Condition::Down => is_silent(peer),
+                condition => {
+                    (condition == Condition::Late || is_trickling)
+                        && Condition::Late
+                            .justifies_move_to(conditions.get_spare_condition(&self.peers))
+                }
+            }
+        };
+        let peer_index = (0..PEER_COUNT).find(|&index| {
+            peer_times[index].is_none() && has_failed(peers[index], &self.peers[index])
+        })?;
+        Some(match peers.into_iter().all(is_silent) {
+            true => Err(EntryFailure),
+            false => blame_peer(peer_index),
+        })
     }
 
     /// Rule RECORD-4: an update is due once the shard has minted a table, or after a pause.
@@ -323,31 +376,4 @@ fn find_other_table(own: &TableHeader, peers: [&TableHeader; PEER_COUNT]) -> Opt
         true => blame_peer(peer_index),
         false => Err(EntryFailure),
     })
-}
-
-/// Rule RECORD-5: tells which of a member's `sources` has failed to deliver its next table.
-fn find_failure(
-    sources: [&Source; 1 + PEER_COUNT],
-    arrival_times: [Option<Duration>; 1 + PEER_COUNT],
-    epoch: Duration,
-    now: Duration,
-) -> Option<MemberReply> {
-    let ([own, peers @ ..], [own_time, peer_times @ ..]) = (sources, arrival_times);
-    let is_overdue = |time: &Duration| now >= *time + epoch * LAG_EPOCH_PERCENTAGE / 100;
-    // One peer alone may be lying about a new table.
-    let is_behind = peer_times.into_iter().flatten().filter(is_overdue).count() > 1;
-    if own_time.is_none() && (own.has_failed || is_behind) {
-        return Some(Err(EntryFailure));
-    }
-    let is_silent = |peer: &Source, percentage: u32| {
-        peer.has_failed || now >= peer.last_message_at + epoch * percentage / 100
-    };
-    let peer_index = peers.iter().zip(peer_times).position(|(peer, time)| {
-        let is_late = own_time.as_ref().is_some_and(is_overdue);
-        time.is_none() && (is_silent(peer, SILENCE_EPOCH_PERCENTAGE) || is_late)
-    })?;
-    if (peers.iter()).all(|peer| is_silent(peer, HEARTBEAT_EPOCH_PERCENTAGE)) {
-        return Some(Err(EntryFailure));
-    }
-    Some(blame_peer(peer_index))
 }

@@ -5,9 +5,11 @@
 //! | `ticks`, `table` | Group seals into ticks, and build the tables of each |
 //! | `nodes`, `recent` | Keep the recent tables, tree nodes and shard headers |
 //! | `shares` | Answer many standing queries in one pass over a table |
+//! | `conditions` | Rank the gateways of the other operators by their progress |
 //! | `cohort` | Combine the 4 answers of each query, and decide when its wallet gets what |
 
 mod cohort;
+mod conditions;
 mod nodes;
 mod recent;
 mod shares;
@@ -16,6 +18,9 @@ mod ticks;
 
 pub use self::{
     cohort::{Cohort, CohortSources, EntryFailure, MemberReply, OWN_SOURCE_INDEX},
+    conditions::{
+        Admission, Condition, DOWN_EPOCH_PERCENTAGE, GatewayStatus, PeerConditions, PeerTracker,
+    },
     recent::RecentLedger,
     shares::{CohortShares, MAX_COHORT_SLOT_COUNT, answer_cohorts},
     table::RecordTable,
