@@ -28,6 +28,10 @@ pub struct PassCounters {
     seconds: Counter<f64, AtomicU64>,
 }
 
+/// The durations of one kind of task.
+#[derive(Default)]
+pub struct DurationHistogram(StageHistogram);
+
 /// Counts events by their cause.
 #[derive(Default)]
 pub struct CauseCounters(Family<[(&'static str, &'static str); 1], Counter>);
@@ -48,6 +52,9 @@ pub struct WorkloadMetrics {
     pub peer_stream_ends: CauseCounters,
     peer_seconds: Family<[(&'static str, String); 2], Counter<f64, AtomicU64>>,
     pub table_passes: PassCounters,
+    pub table_failures: CauseCounters,
+    pub window_builds: DurationHistogram,
+    pub indexed: StageHistogram,
 }
 
 impl Default for StageHistogram {
@@ -62,6 +69,15 @@ impl StageHistogram {
     /// Records the age of the root block with `timestamp_ms`.
     pub fn observe_age(&self, timestamp_ms: u64) {
         self.0.observe(get_age_ms(timestamp_ms) as f64 / 1000.0);
+    }
+}
+
+impl DurationHistogram {
+    pub fn measure_duration<T>(&self, task: impl FnOnce() -> T) -> T {
+        let (start_time, Self(StageHistogram(histogram))) = (Instant::now(), self);
+        let value = task();
+        histogram.observe(start_time.elapsed().as_secs_f64());
+        value
     }
 }
 
@@ -110,6 +126,7 @@ impl WorkloadMetrics {
                 &self.peer_answered,
             ),
             ("updated", "a wallet's update is queued", &self.updated),
+            ("indexed", "the tables of syncs have it", &self.indexed),
         ] {
             registry.register(
                 format!("stage_{stage}_seconds"),
@@ -118,6 +135,16 @@ impl WorkloadMetrics {
             );
         }
         (self.table_passes).register(registry.sub_registry_with_prefix("table"));
+        registry.register(
+            "table_failures",
+            "Calls to peers that have failed, and requests for which the tables were behind",
+            self.table_failures.0.clone(),
+        );
+        registry.register(
+            "table_window_seconds",
+            "Duration of the first read of a window, which builds its tables",
+            self.window_builds.0.0.clone(),
+        );
         let registry = registry.sub_registry_with_prefix("record");
         self.record_passes.register(registry);
         (self.catch_up_passes).register(registry.sub_registry_with_prefix("catch_up"));

@@ -14,6 +14,7 @@ use tokio::time::{Instant, sleep};
 
 use super::Task;
 use crate::ledger::{Ledger, Seal};
+use crate::monitoring::WorkloadMetrics;
 use crate::queries::PayerCiphertextsQuery;
 
 /// After each page, the scrub sleeps for this many times as long as the page took.
@@ -72,11 +73,11 @@ impl EpochSource for LedgerSource {
     }
 }
 
-/// Returns the epoch at `first_epoch`, and those after it that can be read without waiting.
+/// Returns the timestamp of `first_epoch`, and the epochs from it that can be read without waiting.
 async fn wait_for_epochs(
     ledger: &Arc<Ledger>,
     first_epoch: u64,
-) -> Result<Vec<SealedEpoch>, JoinError> {
+) -> Result<(u64, Vec<SealedEpoch>), JoinError> {
     let first_seal = ledger.wait_for_seal(first_epoch).await;
     let root_height = ledger.get_state(ChainId::Root).height();
     let reads = (first_epoch + 1..=root_height.min(first_epoch + MAX_STEP_EPOCH_COUNT - 1))
@@ -86,24 +87,23 @@ async fn wait_for_epochs(
             spawn_blocking(move || ledger.read_seal(epoch))
         });
     let later_seals = try_join_all(reads).await?.into_iter().map_while(Result::ok);
-    Ok([first_seal]
-        .into_iter()
-        .chain(later_seals)
-        .map(convert_seal)
-        .collect())
+    let timestamp_ms = first_seal.status.proof.header.context.timestamp_ms;
+    let seals = [first_seal].into_iter().chain(later_seals);
+    Ok((timestamp_ms, seals.map(convert_seal).collect()))
 }
 
 pub async fn extend_tables(
     tables: Arc<Tables>,
     ledger: Arc<Ledger>,
     leaf_count: watch::Sender<u64>,
+    metrics: Arc<WorkloadMetrics>,
     epoch: Duration,
 ) -> Task {
     let mut next_epoch = 0;
     loop {
         // Rebuilding a missing page can reach later pages that are stored.
         next_epoch = tables.resume_epoch().max(next_epoch);
-        let mut epochs = wait_for_epochs(&ledger, next_epoch).await?;
+        let (timestamp_ms, mut epochs) = wait_for_epochs(&ledger, next_epoch).await?;
         next_epoch += epochs.len() as u64;
         for attempt_count in 1u64.. {
             let (tables, epochs) = (tables.clone(), std::mem::take(&mut epochs));
@@ -116,6 +116,7 @@ pub async fn extend_tables(
             sleep(epoch).await;
         }
         leaf_count.send_replace(tables.leaf_count());
+        metrics.indexed.observe_age(timestamp_ms);
     }
 }
 

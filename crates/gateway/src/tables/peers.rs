@@ -1,6 +1,7 @@
 //! Forwards query keys to the other operators of the network file, and to no other address.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
@@ -11,55 +12,76 @@ use shardnote_pir::messages::{PeerRequest, PublicKeyBytes};
 use shardnote_pir::operator::PeerAnswers;
 use shardnote_protocol::network::Network;
 use shardnote_protocol::operator::OperatorKey;
-use tokio::sync::oneshot;
-use tokio::time::{Instant, sleep};
+use tokio::sync::{oneshot, watch};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep, timeout};
 
+use super::Task;
 use crate::committee::OperatorGateways;
+use crate::monitoring::WorkloadMetrics;
 
 const ANSWER_PEER_METHOD: &str = "/shardnote.v1.Tables/AnswerPeer";
-/// Once the entry gateway has done its own part, a peer has this many epochs, plus
-/// [`PEER_SLOWDOWN_FACTOR`] times the duration of that part.
-const PEER_TIMEOUT_EPOCHS: u32 = 2;
+/// A gateway is *silent* from a probe that takes this many epochs until one that does not.
+const PROBE_TIMEOUT_EPOCHS: u32 = 2;
+/// A call to a silent gateway has an epoch divided by this, in case it has just returned.
+const SILENT_TIMEOUT_DIVISOR: u32 = 4;
+/// A peer's timeout grows by this many times the duration of the entry gateway's own part.
 const PEER_SLOWDOWN_FACTOR: u32 = 3;
 
 /// The gateways of one operator.
 struct Peer {
-    clients: Vec<GatewayClient>,
-    /// The client that is tried first.
+    /// Each with whether it is silent.
+    gateways: Vec<(GatewayClient, watch::Receiver<bool>)>,
+    /// The gateway that is tried first.
     preferred_index: AtomicUsize,
 }
 
 pub struct Peers {
     peers: BTreeMap<PublicKeyBytes, Peer>,
     epoch: Duration,
+    metrics: Arc<WorkloadMetrics>,
 }
 
 impl Peers {
-    pub fn new(
+    /// Adds a task that probes each gateway of the other operators to `tasks`.
+    pub fn start(
         network: &Network,
         own_key: &OperatorKey,
         client_options: &ClientOptions,
-        epoch: Duration,
+        metrics: &Arc<WorkloadMetrics>,
+        tasks: &mut JoinSet<Task>,
     ) -> Self {
+        let epoch = Duration::from_millis(network.genesis.timing.epoch_ms);
         let mut peers = BTreeMap::new();
         for operator in network.list_public_operators() {
             if operator.public_key == own_key.public_key() {
                 continue;
             }
+            let gateways = OperatorGateways::new(network, operator, Some(own_key), client_options);
+            let gateways = gateways.clients.into_iter().map(|client| {
+                let (sender, is_silent) = watch::channel(false);
+                tasks.spawn(probe_gateway(client.clone(), sender, epoch));
+                (client, is_silent)
+            });
             let peer = Peer {
-                clients: OperatorGateways::new(network, operator, Some(own_key), client_options)
-                    .clients,
+                gateways: gateways.collect(),
                 preferred_index: AtomicUsize::new(0),
             };
             peers.insert(operator.encryption_key.0, peer);
         }
-        Self { peers, epoch }
+        Self {
+            peers,
+            epoch,
+            metrics: metrics.clone(),
+        }
     }
 
-    /// Sends `requests` while `own_part` runs. If that fails, it cancels them.
+    /// Sends `requests` while `own_part` runs. If that fails, it cancels them. After it, a peer that
+    /// is not silent has at least `timeout_epoch_count` epochs, because a retry repeats all 4 passes.
     pub async fn forward_during<T>(
         &self,
         requests: &[PeerRequest],
+        timeout_epoch_count: u32,
         own_part: impl Future<Output = Result<T, ApiError>>,
     ) -> Result<(T, PeerAnswers), ApiError> {
         let (duration_sender, own_duration) = oneshot::channel();
@@ -72,7 +94,7 @@ impl Peers {
         };
         let expiry = async {
             let own_duration: Duration = own_duration.await.unwrap_or_default();
-            sleep(self.epoch * PEER_TIMEOUT_EPOCHS + own_duration * PEER_SLOWDOWN_FACTOR).await;
+            sleep(self.epoch * timeout_epoch_count + own_duration * PEER_SLOWDOWN_FACTOR).await;
         };
         let expiry = expiry.shared();
         let calls = requests
@@ -88,23 +110,52 @@ impl Peers {
         expiry: impl Future<Output = ()> + Clone,
     ) -> Option<Vec<u8>> {
         let Peer {
-            clients,
+            gateways,
             preferred_index,
         } = self.peers.get(&request.key.operator_key)?;
         let first_index = preferred_index.load(Ordering::Relaxed);
-        for index in (first_index..clients.len()).chain(0..first_index) {
-            let has_expired = tokio::select! {
-                result = clients[index].call_with_payload(ANSWER_PEER_METHOD, request, Duration::ZERO) => match result {
-                    Ok(answer) => return Some(answer),
-                    Err(_) => false,
-                },
-                () = expiry.clone() => true,
+        // However many gateways of the operator are silent, they delay a call only once.
+        let silent_timeout = sleep(self.epoch / SILENT_TIMEOUT_DIVISOR).shared();
+        for index in (first_index..gateways.len()).chain(0..first_index) {
+            let (client, mut is_silent) = (&gateways[index].0, gateways[index].1.clone());
+            let wait_for_silence = async {
+                silent_timeout.clone().await;
+                drop(is_silent.wait_for(|&is_silent| is_silent).await);
             };
-            preferred_index.store((index + 1) % clients.len(), Ordering::Relaxed);
+            let (cause, has_expired) = tokio::select! {
+                result = client.call_with_payload(ANSWER_PEER_METHOD, request, Duration::ZERO) => match result {
+                    Ok(answer) => return Some(answer),
+                    Err(ApiError::NotFound { .. }) => ("peer_behind", false),
+                    Err(ApiError::Overloaded { .. }) => ("peer_overloaded", false),
+                    Err(_) => ("peer_failed", false),
+                },
+                () = wait_for_silence => ("peer_silent", false),
+                () = expiry.clone() => ("peer_slow", true),
+            };
+            self.metrics.table_failures.count_event(cause);
+            preferred_index.store((index + 1) % gateways.len(), Ordering::Relaxed);
             if has_expired {
                 break;
             }
         }
         None
+    }
+}
+
+async fn probe_gateway(
+    client: GatewayClient,
+    is_silent: watch::Sender<bool>,
+    epoch: Duration,
+) -> Task {
+    loop {
+        let result = timeout(epoch * PROBE_TIMEOUT_EPOCHS, client.get_health()).await;
+        match result {
+            // An error can be the timeout of a connection that an earlier probe has started.
+            Ok(Err(_)) => {}
+            _ => _ = is_silent.send_replace(result.is_err()),
+        }
+        if result.is_ok() {
+            sleep(epoch / 2).await;
+        }
     }
 }

@@ -1,0 +1,138 @@
+//! Lets one request build the tables of a window, while the others wait without a thread.
+//!
+//! At the peak, a build takes most of an epoch and every sync needs it. If the waiting requests
+//! blocked in the cache, they would hold all permits, and stop the passes and every other build.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex};
+
+use shardnote_api::ApiError;
+use shardnote_api::server::ConnectionQuota;
+use tokio::sync::watch;
+
+use crate::monitoring::WorkloadMetrics;
+
+/// About as many as the cache keeps. A request for an older window blocks in the cache.
+const MAX_WINDOW_COUNT: usize = 32;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum BuildState {
+    Missing,
+    Running,
+    Complete,
+}
+
+pub struct WindowBuilds {
+    /// By the end of the window.
+    states: Mutex<BTreeMap<u64, watch::Sender<BuildState>>>,
+    metrics: Arc<WorkloadMetrics>,
+}
+
+/// Publishes the state after a build, also if that panics.
+struct BuildGuard(watch::Sender<BuildState>, BuildState);
+
+impl Drop for BuildGuard {
+    fn drop(&mut self) {
+        self.0.send_replace(self.1);
+    }
+}
+
+impl WindowBuilds {
+    pub fn new(metrics: Arc<WorkloadMetrics>) -> Self {
+        Self {
+            states: Mutex::default(),
+            metrics,
+        }
+    }
+
+    /// Runs `read`, which resolves a manifest with `window_end`, as a read of `quota`. A build starts
+    /// only on a thread, so a client that waits for its own quota delays no other.
+    pub async fn run_read<T: Send + 'static>(
+        &self,
+        quota: &Arc<ConnectionQuota>,
+        window_end: u64,
+        mut read: impl FnOnce() -> Result<T, ApiError> + Send + 'static,
+    ) -> Result<T, ApiError> {
+        let state = self.get_state(window_end);
+        loop {
+            let mut states = state.subscribe();
+            // The wait cannot fail, because `state` is a sender.
+            drop(states.wait_for(|state| *state != BuildState::Running).await);
+            let (state, metrics) = (state.clone(), self.metrics.clone());
+            match (quota.run_read(move || try_read(state, &metrics, read))).await? {
+                Ok(value) => return Ok(value),
+                Err(unused_read) => read = unused_read,
+            }
+        }
+    }
+
+    fn get_state(&self, window_end: u64) -> watch::Sender<BuildState> {
+        let mut states = self.states.lock().expect("no holder panics");
+        let create_state = || watch::Sender::new(BuildState::Missing);
+        let state = states
+            .entry(window_end)
+            .or_insert_with(create_state)
+            .clone();
+        if states.len() > MAX_WINDOW_COUNT {
+            // Nothing is lost with the windows that no request has built, whose ends may be false.
+            states.retain(|_, state| {
+                *state.borrow() != BuildState::Missing || state.sender_count() > 1
+            });
+        }
+        while states.len() > MAX_WINDOW_COUNT {
+            states.pop_first();
+        }
+        state
+    }
+}
+
+/// Returns `read` unused if another request is building its window.
+fn try_read<T, F: FnOnce() -> Result<T, ApiError>>(
+    state: watch::Sender<BuildState>,
+    metrics: &WorkloadMetrics,
+    read: F,
+) -> Result<Result<T, F>, ApiError> {
+    let mut old_state = BuildState::Missing;
+    state.send_if_modified(|state| {
+        old_state = *state;
+        if old_state == BuildState::Missing {
+            *state = BuildState::Running;
+        }
+        false
+    });
+    match old_state {
+        BuildState::Running => Ok(Err(read)),
+        BuildState::Complete => read().map(Ok),
+        BuildState::Missing => {
+            let mut guard = BuildGuard(state, BuildState::Missing);
+            let value = metrics.window_builds.measure_duration(read)?;
+            guard.1 = BuildState::Complete;
+            Ok(Ok(value))
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_one_read_runs_until_one_has_succeeded() {
+        let builds = WindowBuilds::new(Arc::default());
+        let can_read = |window_end| {
+            let result = try_read(builds.get_state(window_end), &builds.metrics, || Ok(()));
+            result.unwrap().is_ok()
+        };
+        for (window_end, succeeds, expected) in
+            [(7, false, false), (7, true, false), (7, true, true)]
+        {
+            let read = || {
+                assert_eq!((can_read(window_end), can_read(8)), (expected, true));
+                let detail = "a block is missing".into();
+                succeeds.then_some(()).ok_or(ApiError::NotFound { detail })
+            };
+            let result = try_read(builds.get_state(window_end), &builds.metrics, read);
+            assert_eq!(result.is_ok_and(|value| value.is_ok()), succeeds);
+        }
+    }
+}
