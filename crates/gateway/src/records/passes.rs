@@ -7,13 +7,13 @@ use std::time::Duration;
 use futures::{StreamExt, stream};
 use shardnote_api::server::{Priority, Scheduler};
 use shardnote_api::{ApiError, ResponseStream};
-use shardnote_pir::operator::records::{CohortShares, RecordTable, answer_cohorts};
+use shardnote_pir::operator::records::{CohortShares, RecentLedger, RecordTable, answer_cohorts};
 use shardnote_pir::{GatewayProgress, MAX_STREAM_EPOCH_COUNT, TableAnswer};
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, MissedTickBehavior, interval, timeout};
 
-use super::schedule::{Cursor, PassId, PassSchedule};
+use super::schedule::{Cursor, PassId, PassSchedule, StreamClass};
 use super::{RecordState, Task};
 use crate::tables::convert_error;
 
@@ -23,7 +23,7 @@ const HEARTBEATS_PER_EPOCH: u32 = 2;
 const REPORTS_PER_EPOCH: u32 = 4;
 const SWEEPS_PER_EPOCH: u32 = 10;
 /// The passes leave out a stream that has this many unread answers.
-const MAX_UNREAD_ANSWER_COUNT: usize = 4;
+const MAX_UNREAD_ANSWER_COUNT: usize = 8;
 /// A process is full once the live passes of two tables in a row have taken this percentage of an
 /// epoch each, which is 3/4 of a tick.
 const FULL_EPOCH_PERCENTAGE: u32 = 30;
@@ -155,26 +155,22 @@ async fn dispatch_passes(
     let (mut table_ends, mut meter) = (records.table_end.subscribe(), LoadMeter::default());
     let mut sweep_timer = interval(records.epoch / SWEEPS_PER_EPOCH);
     sweep_timer.set_missed_tick_behavior(MissedTickBehavior::Skip);
-    let get_table_end = || *records.table_end.borrow();
+    let find_current_end = |position| find_table_end(&records.read_ledger(), position);
     loop {
         tokio::select! {
-            Some(cursor) = new_cursors.recv() => schedule.add_cursor(cursor, get_table_end()),
+            Some(cursor) = new_cursors.recv() => schedule.add_cursor(cursor, find_current_end),
             Some(result) = passes.join_next() => {
                 let (pass, cursors) = result??;
-                schedule.finish_pass(pass, cursors, get_table_end());
+                schedule.finish_pass(pass, cursors, find_current_end);
             }
             _ = sweep_timer.tick() => {
                 schedule.retain_cursors(|cursor: &StreamCursor| !cursor.answers.is_closed());
-                schedule.start_sweep();
+                schedule.start_sweeps();
             }
             _ = table_ends.changed() => {}
         }
         let ledger = records.read_ledger();
-        // The streams at a position without a table get their error in a pass of their own.
-        let find_end = |position| match ledger.find_table(position) {
-            Ok(table) => table.map(|table| table.end_position()),
-            Err(_) => Some(position.saturating_add(1)),
-        };
+        let find_end = |position| find_table_end(&ledger, position);
         while passes.len() < core_count
             && let Some((pass, cursors)) = schedule.start_pass(find_end)
         {
@@ -205,6 +201,15 @@ async fn dispatch_passes(
     }
 }
 
+/// Returns the end of the table with the leaf at `position`, or `None` if it is not built yet. The
+/// streams at a position whose table is gone get their error in a pass of their own.
+fn find_table_end(ledger: &RecentLedger, position: u64) -> Option<u64> {
+    match ledger.find_table(position) {
+        Ok(table) => table.map(|table| table.end_position()),
+        Err(_) => Some(position.saturating_add(1)),
+    }
+}
+
 /// Sends the answers from `table` to the open streams of `cursors`. Returns those that continue.
 fn run_pass(
     records: &RecordState,
@@ -219,14 +224,15 @@ fn run_pass(
         Vec::from_iter(shares.iter().map(Arc::as_ref)),
         &records.metrics,
     );
-    let counters = match pass.is_live {
+    let is_live = pass.class == StreamClass::Live;
+    let counters = match is_live {
         true => &metrics.record_passes,
         false => &metrics.catch_up_passes,
     };
     let slot_count = cursors.iter().map(Cursor::slot_count).sum();
     let answers = counters.measure_pass(slot_count, || answer_cohorts(table, &cohorts));
     let cursors = (cursors.into_iter().zip(answers)).filter_map(|(mut cursor, answer)| {
-        if pass.is_live {
+        if is_live {
             metrics.answered.observe_age(table.seal_timestamp_ms());
         }
         let is_last = cursor.answers.capacity() == 1;

@@ -2,12 +2,19 @@
 //!
 //! A stream is *live* once it has reached the newest table, and live streams always go first. The
 //! others catch up in *sweeps*. A sweep starts at its oldest table, and takes along each stream whose
-//! table it reaches. So it reads every table once, and no later stream can delay its end.
+//! table it reaches, so it reads every table once. New waits have a sweep of their own. If they waited
+//! behind old streams, they would time out and return as old streams.
 
 use std::collections::BTreeMap;
 
 /// A pass takes further streams until it has this many slots.
 const PASS_SLOT_COUNT: usize = 1024;
+/// A stream that is more tables behind is old.
+const MAX_RECENT_TABLE_COUNT: usize = 3;
+/// Reading a table costs as much as 200 slots. So the next sweep waits for one call of
+/// [`PassSchedule::start_sweeps`] for this many passes of the last one, and for at most 3.
+const PASSES_PER_START: usize = 10;
+const MAX_PASS_DEBT: usize = 3 * PASSES_PER_START;
 
 /// A stream that waits for a pass.
 pub trait Cursor {
@@ -16,89 +23,147 @@ pub trait Cursor {
     fn slot_count(&self) -> usize;
 }
 
+/// In order of priority.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum StreamClass {
+    Live,
+    Recent,
+    Old,
+}
+
 /// Names a running pass.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct PassId {
-    pub is_live: bool,
+    pub class: StreamClass,
     /// The least position of its streams.
     pub position: u64,
 }
 
-/// Streams by their positions.
-type CursorMap<T> = BTreeMap<u64, Vec<T>>;
-
-pub struct PassSchedule<T> {
-    live: CursorMap<T>,
-    sweep: CursorMap<T>,
-    next_sweep: CursorMap<T>,
-    running_passes: Vec<PassId>,
+/// The streams of one class, by their positions.
+struct ClassQueue<T> {
+    cursors: BTreeMap<u64, Vec<T>>,
+    next_sweep: BTreeMap<u64, Vec<T>>,
+    running_positions: Vec<u64>,
+    pass_debt: usize,
 }
+
+pub struct PassSchedule<T>([ClassQueue<T>; 3]);
 
 impl<T> Default for PassSchedule<T> {
     fn default() -> Self {
-        Self {
-            live: BTreeMap::new(),
-            sweep: BTreeMap::new(),
+        Self(std::array::from_fn(|_| ClassQueue {
+            cursors: BTreeMap::new(),
             next_sweep: BTreeMap::new(),
-            running_passes: Vec::new(),
-        }
+            running_positions: Vec::new(),
+            pass_debt: 0,
+        }))
     }
 }
 
-/// In every method, `table_end` is the position after the newest table.
+/// In every method, `find_end` returns the end of a position's table, if that is built.
 impl<T: Cursor> PassSchedule<T> {
-    pub fn add_cursor(&mut self, cursor: T, table_end: u64) {
-        let cursors = match cursor.position() >= table_end {
-            true => &mut self.live,
-            false => &mut self.next_sweep,
+    pub fn add_cursor(&mut self, cursor: T, find_end: impl Fn(u64) -> Option<u64>) {
+        let position = cursor.position();
+        let ends = std::iter::successors(find_end(position), |&end| find_end(end));
+        let class = match ends.take(MAX_RECENT_TABLE_COUNT + 1).count() {
+            0 => StreamClass::Live,
+            1..=MAX_RECENT_TABLE_COUNT => StreamClass::Recent,
+            _ => StreamClass::Old,
         };
-        cursors.entry(cursor.position()).or_default().push(cursor);
+        let queue = &mut self.0[class as usize];
+        let is_ahead = queue.get_min_position().is_some_and(|min| min <= position);
+        let map = match class == StreamClass::Live || is_ahead {
+            true => &mut queue.cursors,
+            false => &mut queue.next_sweep,
+        };
+        map.entry(position).or_default().push(cursor);
     }
 
-    /// Starts the next sweep, unless the last one is still running.
-    pub fn start_sweep(&mut self) {
-        if self.sweep.is_empty() && self.running_passes.iter().all(|pass| pass.is_live) {
-            self.sweep = std::mem::take(&mut self.next_sweep);
+    /// Starts the next sweep of each class whose last one has ended.
+    pub fn start_sweeps(&mut self) {
+        for queue in &mut self.0 {
+            queue.pass_debt = queue.pass_debt.saturating_sub(PASSES_PER_START);
+            if queue.pass_debt == 0 && queue.get_min_position().is_none() {
+                queue.cursors = std::mem::take(&mut queue.next_sweep);
+            }
         }
     }
 
     pub fn retain_cursors(&mut self, is_kept: impl Fn(&T) -> bool) {
-        for map in [&mut self.live, &mut self.sweep, &mut self.next_sweep] {
-            map.retain(|_, cursors| {
-                cursors.retain(&is_kept);
-                !cursors.is_empty()
-            });
+        for queue in &mut self.0 {
+            for map in [&mut queue.cursors, &mut queue.next_sweep] {
+                map.retain(|_, cursors| {
+                    cursors.retain(&is_kept);
+                    !cursors.is_empty()
+                });
+            }
         }
     }
 
-    /// Returns the next pass with its streams. `find_end` returns the end of a position's table, if
-    /// that is built.
+    /// Returns the next pass with its streams.
     pub fn start_pass(
         &mut self,
         find_end: impl Fn(u64) -> Option<u64>,
     ) -> Option<(PassId, Vec<T>)> {
-        let find_table = |cursors: &CursorMap<T>| {
-            let position = *cursors.keys().next()?;
-            Some((position, find_end(position)?))
-        };
-        let (is_live, (position, end)) = match find_table(&self.live) {
-            Some(table) => (true, table),
-            None => (false, find_table(&self.sweep)?),
-        };
-        let map = match is_live {
-            true => &mut self.live,
-            false => &mut self.sweep,
-        };
-        let is_earlier = |pass: &PassId| !pass.is_live && find_end(pass.position) < Some(end);
-        if !is_live && self.running_passes.iter().any(is_earlier) {
-            let cursors = map.range(..end).flat_map(|(_, cursors)| cursors);
+        let classes = [StreamClass::Live, StreamClass::Recent, StreamClass::Old];
+        (classes.into_iter()).find_map(|class| self.0[class as usize].start_pass(class, &find_end))
+    }
+
+    /// `cursors` are the streams of `pass` that continue, at their new positions.
+    pub fn finish_pass(
+        &mut self,
+        pass: PassId,
+        cursors: Vec<T>,
+        find_end: impl Fn(u64) -> Option<u64>,
+    ) {
+        let positions = &mut self.0[pass.class as usize].running_positions;
+        let index = positions.iter().position(|&other| other == pass.position);
+        positions.swap_remove(index.expect("the pass is running"));
+        for cursor in cursors {
+            let class = find_end(cursor.position()).map_or(StreamClass::Live, |_| pass.class);
+            let map = &mut self.0[class as usize].cursors;
+            map.entry(cursor.position()).or_default().push(cursor);
+        }
+    }
+
+    /// Returns the position before which all live streams have their answers.
+    pub fn get_answered_position(&self, table_end: u64) -> u64 {
+        let position = self.0[StreamClass::Live as usize].get_min_position();
+        position.map_or(table_end, |position| position.min(table_end))
+    }
+}
+
+impl<T: Cursor> ClassQueue<T> {
+    fn get_min_position(&self) -> Option<u64> {
+        (self
+            .running_positions
+            .iter()
+            .chain(self.cursors.keys().next())
+            .copied())
+        .min()
+    }
+
+    fn start_pass(
+        &mut self,
+        class: StreamClass,
+        find_end: impl Fn(u64) -> Option<u64>,
+    ) -> Option<(PassId, Vec<T>)> {
+        let position = *self.cursors.keys().next()?;
+        let end = find_end(position)?;
+        // The streams of a pass over an earlier table can share this one.
+        let is_earlier = |&other: &u64| find_end(other) < Some(end);
+        if class != StreamClass::Live && self.running_positions.iter().any(is_earlier) {
+            let cursors = self.cursors.range(..end).flat_map(|(_, cursors)| cursors);
             if cursors.map(T::slot_count).sum::<usize>() < PASS_SLOT_COUNT {
                 return None;
             }
         }
         let (mut cursors, mut slot_count) = (Vec::new(), 0);
         while slot_count < PASS_SLOT_COUNT
-            && let Some(mut entry) = map.first_entry().filter(|entry| *entry.key() < end)
+            && let Some(mut entry) = self
+                .cursors
+                .first_entry()
+                .filter(|entry| *entry.key() < end || *entry.key() == position)
         {
             let cursor = entry.get_mut().pop().expect("no entry is empty");
             if entry.get().is_empty() {
@@ -107,31 +172,9 @@ impl<T: Cursor> PassSchedule<T> {
             slot_count += cursor.slot_count();
             cursors.push(cursor);
         }
-        let pass = PassId { is_live, position };
-        self.running_passes.push(pass);
-        Some((pass, cursors))
-    }
-
-    /// `cursors` are the streams of `pass` that continue, at their new positions.
-    pub fn finish_pass(&mut self, pass: PassId, cursors: Vec<T>, table_end: u64) {
-        let index = self.running_passes.iter().position(|other| *other == pass);
-        self.running_passes
-            .swap_remove(index.expect("it is running"));
-        for cursor in cursors {
-            let map = match pass.is_live || cursor.position() >= table_end {
-                true => &mut self.live,
-                false => &mut self.sweep,
-            };
-            map.entry(cursor.position()).or_default().push(cursor);
-        }
-    }
-
-    /// Returns the position before which all live streams have their answers.
-    pub fn get_answered_position(&self, table_end: u64) -> u64 {
-        let passes = self.running_passes.iter().filter(|pass| pass.is_live);
-        (passes.map(|pass| pass.position))
-            .chain(self.live.keys().next().copied())
-            .fold(table_end, u64::min)
+        self.running_positions.push(position);
+        self.pass_debt = MAX_PASS_DEBT.min(self.pass_debt + 1);
+        Some((PassId { class, position }, cursors))
     }
 }
 
@@ -150,47 +193,57 @@ mod tests {
         }
     }
 
+    fn create_finder(table_end: u64) -> impl Fn(u64) -> Option<u64> + Copy {
+        move |position| (position < table_end).then(|| position / 10 * 10 + 10)
+    }
+
     /// Runs as many passes at once as the schedule allows. Returns the table index and the number of
     /// streams of each.
     fn run_round(schedule: &mut PassSchedule<(u64, usize)>, table_end: u64) -> Vec<(u64, usize)> {
-        let find_end = |position| (position < table_end).then(|| position / 10 * 10 + 10);
+        let find_end = create_finder(table_end);
         let passes = Vec::from_iter(std::iter::from_fn(|| schedule.start_pass(find_end)));
         Vec::from_iter(passes.into_iter().map(|(pass, mut cursors)| {
             let summary = (pass.position / 10, cursors.len());
             (cursors.iter_mut()).for_each(|cursor| cursor.0 = find_end(cursor.0).unwrap());
-            schedule.finish_pass(pass, cursors, table_end);
+            schedule.finish_pass(pass, cursors, find_end);
             summary
         }))
     }
 
     #[test]
-    fn sweep_reads_each_table_once_and_yields_to_live_streams() {
+    fn sweep_reads_each_table_once_and_delays_no_live_or_recent_stream() {
         let mut schedule = PassSchedule::default();
-        for position in [3, 25, 17, 10, 30] {
-            schedule.add_cursor((position, 1), 30);
+        for position in [3, 25, 17, 10, 95, 100] {
+            schedule.add_cursor((position, 1), create_finder(100));
         }
-        assert_eq!(run_round(&mut schedule, 30), []);
-        schedule.start_sweep();
-        assert_eq!(run_round(&mut schedule, 30), [(0, 1)]);
-        // A later stream waits for the next sweep, although it is the oldest.
-        schedule.add_cursor((0, 1), 30);
-        schedule.start_sweep();
-        assert_eq!(schedule.get_answered_position(40), 30);
-        assert_eq!(run_round(&mut schedule, 40), [(3, 1), (1, 3)]);
-        assert_eq!(schedule.get_answered_position(40), 40);
-        assert_eq!(run_round(&mut schedule, 40), [(2, 4)]);
-        assert_eq!(run_round(&mut schedule, 40), [(3, 4)]);
-        schedule.start_sweep();
-        assert_eq!(run_round(&mut schedule, 50), [(4, 5), (0, 1)]);
+        assert_eq!(run_round(&mut schedule, 100), []);
+        schedule.start_sweeps();
+        assert_eq!(run_round(&mut schedule, 100), [(9, 1), (0, 1)]);
+        // Only a stream that the sweep has passed waits for the next one.
+        for position in [0, 30] {
+            schedule.add_cursor((position, 1), create_finder(100));
+        }
+        schedule.start_sweeps();
+        assert_eq!(schedule.get_answered_position(110), 100);
+        assert_eq!(run_round(&mut schedule, 110), [(10, 2), (1, 3)]);
+        assert_eq!(schedule.get_answered_position(110), 110);
+        assert_eq!(run_round(&mut schedule, 110), [(2, 4)]);
+        for table_index in 3..20 {
+            assert_eq!(run_round(&mut schedule, 200).pop(), Some((table_index, 5)));
+        }
+        for expected in [None, Some((0, 1))] {
+            schedule.start_sweeps();
+            assert_eq!(run_round(&mut schedule, 200).pop(), expected);
+        }
     }
 
     #[test]
     fn full_passes_of_a_sweep_run_in_parallel() {
         let mut schedule = PassSchedule::default();
         for position in [0, 0, 0, 10, 10, 10, 20] {
-            schedule.add_cursor((position, PASS_SLOT_COUNT / 2), 30);
+            schedule.add_cursor((position, PASS_SLOT_COUNT / 2), create_finder(30));
         }
-        schedule.start_sweep();
+        schedule.start_sweeps();
         assert_eq!(run_round(&mut schedule, 30), [(0, 2), (0, 1), (1, 2)]);
     }
 }

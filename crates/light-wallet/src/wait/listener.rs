@@ -32,6 +32,10 @@ use crate::{
 
 /// A stream is late once its newest block is this much older than its most timely one was.
 const MAX_DELAY_EPOCH_COUNT: u32 = 2;
+/// For this many epochs after it has left an entry gateway that withheld a table, a wallet gives the
+/// next one [`LAG_TIMEOUT_FACTOR`] times as long. A late peer that nobody can replace delays them all.
+const LAG_MEMORY_EPOCH_COUNT: u32 = 30;
+const LAG_TIMEOUT_FACTOR: u32 = 3;
 /// The stream of one request is replaced after this many epochs, before operators end it.
 const REQUEST_STREAM_EPOCH_COUNT: u32 = 32;
 /// The stream of a whole wallet is replaced this often, which moves its slots past what was paid.
@@ -71,6 +75,8 @@ pub(super) struct Listener {
     unreached_fence: Option<(u64, Duration)>,
     /// A minted leaf count that the reader has not reached, and the root's active time at it.
     unread_mint: Option<(u64, u64)>,
+    /// When an entry gateway has last withheld a table.
+    withheld_at: Option<Duration>,
     /// While the tail is long: the last block of it that is searched, and when.
     tail: Option<(SyncedBlock, Duration)>,
 }
@@ -104,6 +110,7 @@ impl Listener {
             resume_at: Duration::ZERO,
             unreached_fence: None,
             unread_mint: None,
+            withheld_at: None,
             tail: None,
         }
     }
@@ -364,9 +371,18 @@ impl Listener {
             .into_iter()
             .flatten()
             .find(|&(leaf_count, _)| leaf_count > next_position);
-        let timeout_ms = pool.timeout().as_millis() as u64;
-        (self.unread_mint)
-            .is_some_and(|(_, unread_ms)| newest.1.saturating_sub(unread_ms) > timeout_ms)
+        let memory = pool.context.get_epoch_duration(LAG_MEMORY_EPOCH_COUNT);
+        let timeout = match self.withheld_at {
+            Some(time) if self.received_at < time + memory => pool.timeout() * LAG_TIMEOUT_FACTOR,
+            _ => pool.timeout(),
+        };
+        let is_withheld = (self.unread_mint).is_some_and(|(_, unread_ms)| {
+            Duration::from_millis(newest.1.saturating_sub(unread_ms)) > timeout
+        });
+        if is_withheld {
+            self.withheld_at = Some(self.received_at);
+        }
+        is_withheld
     }
 
     /// Rule RECORD-5: fails if the stream has stayed behind a fence.

@@ -228,7 +228,7 @@ fn print_delays(workload: &Workload, waits: &[(usize, Wallet)]) {
 fn measure_wait_cost() {
     raise_descriptor_limit();
     let rate: usize =
-        std::env::var("SHARDNOTE_WAIT_RATE").map_or(200, |rate| rate.parse().unwrap());
+        std::env::var("SHARDNOTE_WAIT_RATE").map_or(100, |rate| rate.parse().unwrap());
     let wait_count = rate * (SEAL_INTERVAL * START_SEALS.len() as u32).as_secs() as usize;
     let has_faults = std::env::var("SHARDNOTE_WAIT_FAULTS").is_ok();
     let directory = tempfile::tempdir().unwrap();
@@ -252,9 +252,12 @@ fn measure_wait_cost() {
     let waits = wallets.block_on(run_waits(&workload, network.into(), options, wait_count));
 
     print_delays(&workload, &waits);
-    let stream_count: usize = waits.iter().map(|(_, wallet)| wallet.stream_count).sum();
+    let mut fault_counts = BTreeMap::<_, usize>::new();
+    for cause in waits.iter().flat_map(|(_, wallet)| &wallet.fault_causes) {
+        *fault_counts.entry(cause).or_default() += 1;
+    }
     println!(
-        "wait_count={wait_count} stream_count={stream_count} bytes_per_wait={}",
+        "wait_count={wait_count} fault_counts={fault_counts:?} bytes_per_wait={}",
         byte_counter.byte_count() / wait_count as u64
     );
     for (name, time) in read_thread_times() {

@@ -18,7 +18,8 @@ const FAULT_PAUSE: Duration = Duration::from_millis(100);
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 
 enum Fault {
-    Entry,
+    /// With its cause.
+    Entry(&'static str),
     Peer(usize),
     Expired,
 }
@@ -35,7 +36,10 @@ pub struct Wallet {
     clients: BTreeMap<(usize, usize), GatewayClient>,
     failure_times: BTreeMap<(usize, usize), Instant>,
     fault_count: usize,
-    pub stream_count: usize,
+    withheld_timeout: Duration,
+    has_expired: bool,
+    /// Why each failed stream has ended.
+    pub fault_causes: Vec<&'static str>,
     pub paid_at: Option<Instant>,
 }
 
@@ -65,7 +69,9 @@ impl Wallet {
             clients: BTreeMap::new(),
             failure_times: BTreeMap::new(),
             fault_count: 0,
-            stream_count: 0,
+            withheld_timeout: TIMEOUT,
+            has_expired: false,
+            fault_causes: Vec::new(),
             paid_at: None,
         }
     }
@@ -95,8 +101,15 @@ impl Wallet {
                 peers.retain(|&index| index != gateway.0);
                 let fault = self.read_stream(gateway, &peers).await;
                 self.fault_count += 1;
+                self.fault_causes.push(match fault {
+                    Fault::Entry(cause) => cause,
+                    Fault::Peer(_) => "peer",
+                    Fault::Expired => "expired",
+                });
                 let suspect = match fault {
-                    Fault::Expired => return None,
+                    Fault::Expired if std::mem::replace(&mut self.has_expired, true) => {
+                        return None;
+                    }
                     Fault::Peer(index) if peers.len() > 3 && self.fault_count < peers.len() => {
                         peers[index]
                     }
@@ -128,16 +141,17 @@ impl Wallet {
                 .reader
                 .create_request(vec![self.key], &peers, &mut rand::rng()))
             .unwrap();
-        self.stream_count += 1;
-        let Ok(Ok(mut replies)) = timeout(TIMEOUT, client.follow_records(&request)).await else {
-            return Fault::Entry;
+        let mut replies = match timeout(TIMEOUT, client.follow_records(&request)).await {
+            Ok(Ok(replies)) => replies,
+            Ok(Err(_)) => return Fault::Entry("refused"),
+            Err(_) => return Fault::Entry("unreachable"),
         };
         let (mut reply_timeout, mut unread_mint) = (TIMEOUT, None);
         let fault = loop {
             match timeout(reply_timeout, replies.next()).await {
                 Ok(Some(Ok(RecordReply::Update(update)))) => {
                     if !update.answers.is_empty() {
-                        self.fault_count = 0;
+                        (self.fault_count, self.has_expired) = (0, false);
                     }
                     let seal = update.proof.header.shard_summary().unwrap().1.minted_seal;
                     let progress = self.reader.accept_update(&query, *update, |_| true);
@@ -149,9 +163,11 @@ impl Wallet {
                         .flatten()
                         .find(|seal| seal.leaf_count > self.reader.next_position());
                     if unread_mint.is_some_and(|unread| {
-                        Duration::from_millis(seal.active_time_ms - unread.active_time_ms) > TIMEOUT
+                        Duration::from_millis(seal.active_time_ms - unread.active_time_ms)
+                            > self.withheld_timeout
                     }) {
-                        break Fault::Entry;
+                        self.withheld_timeout = 3 * TIMEOUT;
+                        break Fault::Entry("withheld");
                     }
                 }
                 Ok(Some(Ok(RecordReply::Heartbeat))) => {}
@@ -159,7 +175,8 @@ impl Wallet {
                     break Fault::Peer(failure.peer_index.into());
                 }
                 Ok(Some(Ok(RecordReply::Expired))) => break Fault::Expired,
-                _ => break Fault::Entry,
+                Ok(_) => break Fault::Entry("ended"),
+                Err(_) => break Fault::Entry("silent"),
             }
             reply_timeout = TIMEOUT / 2;
         };
