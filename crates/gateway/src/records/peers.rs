@@ -153,8 +153,9 @@ impl CohortPeers {
             let started_at = Instant::now();
             sleep(interval).await;
             // After a pause of this process, the peers' reports must be read before their timeouts.
-            if started_at.elapsed() > 4 * interval {
-                sleep(interval).await;
+            let delay = started_at.elapsed().saturating_sub(4 * interval);
+            if !delay.is_zero() {
+                sleep(delay.min(self.epoch / 2)).await;
             }
             let own_position = passes.progress().answered_position;
             let conditions =
@@ -162,8 +163,7 @@ impl CohortPeers {
             for ((operator, _), (_, statuses)) in self.operators.iter().zip(&conditions.operators) {
                 for condition in statuses.iter().map(|status| status.condition) {
                     if condition != Condition::Current {
-                        let (name, duration) = (condition.name(), started_at.elapsed());
-                        (self.metrics).add_peer_time(&operator.name, name, duration);
+                        (self.metrics).add_peer_time(&operator.name, condition.name(), interval);
                     }
                 }
             }

@@ -3,6 +3,7 @@
 use std::slice::ChunksExact;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use rayon::prelude::*;
 
 use super::kernel::LINE_SIZE;
 use crate::table::{Node, PathHasher, TableInfo};
@@ -33,9 +34,9 @@ impl Table {
         let (row_count, node_size) = (rows.len() / row_size, hasher.node_size());
         let path_size = hasher.get_path_size(row_count as u64);
         let mut offset = row_size - path_size;
-        let payloads = rows.chunks(row_size).enumerate();
-        let mut nodes =
-            Vec::from_iter(payloads.map(|(index, row)| hasher.hash_node(0, index, &row[..offset])));
+        let payloads = rows.par_chunks(row_size).with_min_len(256).enumerate();
+        let hashes = payloads.map(|(index, row)| hasher.hash_node(0, index, &row[..offset]));
+        let mut nodes: Vec<_> = hashes.collect();
         for level in 0..path_size / node_size {
             nodes.resize(nodes.len().next_multiple_of(2), Node::default());
             for (row_index, row) in rows.chunks_mut(row_size).enumerate() {
