@@ -4,22 +4,31 @@
 Concurrent clients create invoices at a shop's server and pay some of them through a payer's
 server on the same shard. The result is one JSON object. A failed request, an unsettled payment or
 a wrong final balance raises an exception.
+
+With --guarded, the clients have scoped tokens, the payer's server counts each payment against
+--approval-above, and the shop has two webhooks, one of whose receivers never answers.
 """
 
 import argparse
 import json
 import os
 import re
+import socket
+import statistics
 import subprocess
 import tempfile
+import threading
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing, contextmanager
+from contextlib import ExitStack, closing, contextmanager
 from dataclasses import dataclass
+from datetime import datetime
 from decimal import Decimal
 from http.client import HTTPConnection
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
+from queue import Queue
 from typing import Any
 
 TIMEOUT_SECONDS = 240
@@ -55,6 +64,11 @@ class Server:
         body = {"amount": str(amount)}
         return str(self.post_json("/v1/requests", f"invoice-{index}", body)["uri"])
 
+    def create_new_sale(self, index: int) -> str:
+        """Creates an invoice that waits for no read fence."""
+        body = {"amount": str(INVOICE_AMOUNT), "new_sale": True}
+        return str(self.post_json("/v1/requests", f"sale-{index}", body)["uri"])
+
     def pay_invoice(self, index: int, uri: str) -> str:
         """Waits for settlement, and returns the payment's id."""
         payment = self.post_json("/v1/payments?wait=settled", f"payment-{index}", {"to": uri})
@@ -79,10 +93,12 @@ class Wallet:
             raise RuntimeError(f"{self.directory.name} has balance={balance}, expected {expected}")
 
     @contextmanager
-    def start_server(self) -> Iterator[Server]:
+    def start_server(self, scope: str | None = None, *options: str) -> Iterator[Server]:
+        """Without `scope`, the clients use the wallet's own token."""
+        token = scope and self.run_command("token", "create", scope, "--scope", scope)["token"]
         command = [str(self.executable), "wallet", "--dir", str(self.directory), "--json"]
         # The fees of background sweeps would make the final balances depend on timing.
-        command += ["serve", "--listen", "127.0.0.1:0", "--sweep-above", "0"]
+        command += ["serve", "--listen", "127.0.0.1:0", "--sweep-above", "0", *options]
         log_path = self.directory.with_suffix(".log")
         with (
             log_path.open("w") as log_file,
@@ -90,9 +106,35 @@ class Wallet:
         ):
             try:
                 address = wait_for_listen_address(process, log_path)
-                yield Server(address, (self.directory / "api-token").read_text().strip())
+                yield Server(address, token or (self.directory / "api-token").read_text().strip())
             finally:
                 process.terminate()
+
+
+@contextmanager
+def receive_webhooks(shop: Wallet) -> Iterator[Queue[float]]:
+    """Yields the seconds from the timestamp of each paid invoice's block to its webhook."""
+    delays: Queue[float] = Queue()
+
+    class Handler(BaseHTTPRequestHandler):
+        def do_POST(self) -> None:
+            event = json.loads(self.rfile.read(int(self.headers["content-length"])))
+            delays.put(time.time() - datetime.fromisoformat(event["timestamp"]).timestamp())
+            self.send_response_only(204)
+            self.end_headers()
+
+    with (
+        socket.create_server(("127.0.0.1", 0)) as silent_socket,
+        ThreadingHTTPServer(("127.0.0.1", 0), Handler) as receiver,
+    ):
+        for name, listener in (("silent", silent_socket), ("receiver", receiver.socket)):
+            url = f"http://127.0.0.1:{listener.getsockname()[1]}/"
+            shop.run_command("webhook", "create", name, "--url", url)
+        threading.Thread(target=receiver.serve_forever).start()
+        try:
+            yield delays
+        finally:
+            receiver.shutdown()
 
 
 def wait_for_listen_address(process: subprocess.Popen[bytes], log_path: Path) -> str:
@@ -146,7 +188,21 @@ def run_benchmark(arguments: argparse.Namespace, work_directory: Path) -> JsonOb
     options = ["--to", shop.run_command("address")["address"], "--amount", str(INVOICE_AMOUNT)]
     fee = Decimal(payer.run_command("send", "--dry-run", *options)["fees"])
 
-    with shop.start_server() as shop_server, payer.start_server() as payer_server:
+    result: JsonObject = {}
+    with ExitStack() as stack:
+        if arguments.guarded:
+            delays = stack.enter_context(receive_webhooks(shop))
+            limit = str(INVOICE_AMOUNT * arguments.payments)
+            shop_server = stack.enter_context(shop.start_server("invoice"))
+            payer_server = stack.enter_context(
+                payer.start_server("spend", "--approval-above", limit)
+            )
+        else:
+            shop_server = stack.enter_context(shop.start_server())
+            payer_server = stack.enter_context(payer.start_server())
+        _, new_sale_rate = measure_rate(
+            shop_server.create_new_sale, arguments.invoices, arguments.clients
+        )
         uris, invoice_rate = measure_rate(
             shop_server.create_invoice, arguments.invoices, arguments.clients
         )
@@ -155,10 +211,15 @@ def run_benchmark(arguments: argparse.Namespace, work_directory: Path) -> JsonOb
             arguments.payments,
             arguments.clients,
         )
+        if arguments.guarded:
+            seconds = [delays.get(timeout=TIMEOUT_SECONDS) for _ in range(arguments.payments)]
+            result["median_webhook_delay_ms"] = round(1000 * statistics.median(seconds))
+            result["max_webhook_delay_ms"] = round(1000 * max(seconds))
     shop.check_balance(INVOICE_AMOUNT * arguments.payments)
     payer.check_balance(NOTE_AMOUNT * arguments.notes - (INVOICE_AMOUNT + fee) * arguments.payments)
-    return {
+    return result | {
         "note_count": arguments.notes,
+        "new_sales_per_second": new_sale_rate,
         "invoices_per_second": invoice_rate,
         "payments_per_second": payment_rate,
     }
@@ -172,6 +233,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--clients", type=int, default=50, help="the concurrent request count")
     parser.add_argument("--invoices", type=int, default=1000, help="how many invoices to create")
     parser.add_argument("--payments", type=int, default=60, help="how many invoices to pay")
+    parser.add_argument("--guarded", action="store_true", help="use tokens, a limit and webhooks")
     arguments = parser.parse_args()
     if min(arguments.notes, arguments.clients, arguments.payments) < 1:
         parser.error("--notes, --clients and --payments must be at least 1")

@@ -7,7 +7,7 @@ use shardnote_devnet::WALLET_PASSPHRASE;
 use crate::support::{EXECUTABLE, TestDevnet, assert_error};
 
 /// Runs the blocks of `docs/FILE_NAME` in one shell, and returns its stdout.
-fn run_guide(devnet: &TestDevnet, file_name: &str, variables: &[(&str, &str)]) -> String {
+pub fn run_guide(devnet: &TestDevnet, file_name: &str, variables: &[(&str, &str)]) -> String {
     let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../docs");
     let guide = fs::read_to_string(directory.join(file_name)).unwrap();
     let blocks = guide.split("```sh\n").skip(1);

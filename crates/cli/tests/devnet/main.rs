@@ -11,6 +11,7 @@ mod fixtures;
 mod genesis;
 mod growth;
 mod guides;
+mod integration;
 mod lifecycle;
 mod light;
 mod operations;

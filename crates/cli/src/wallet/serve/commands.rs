@@ -79,6 +79,7 @@ impl TokenAction {
                         let status = entry.revoked_at_ms.map_or("active", |_| "revoked");
                         text += &format!("{status:<9}{:<20} {}\n", format_scopes(&entry.scopes), entry.name);
                     }
+                    text += "The wallet's own token, in `api-token`, has the scopes invoice,read,spend.";
                     Report::new(json!(list), text)
                 }
                 Self::Revoke { name } => {
@@ -87,7 +88,7 @@ impl TokenAction {
                 }
             })
         });
-        Ok(report.await?)
+        Ok(report.await.unwrap_or_else(|error| error.to_report()))
     }
 }
 
@@ -125,7 +126,7 @@ impl WebhookAction {
                 }
             })
         });
-        Ok(report.await?)
+        Ok(report.await.unwrap_or_else(|error| error.to_report()))
     }
 }
 

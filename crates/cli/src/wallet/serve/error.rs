@@ -9,10 +9,15 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use serde::Serialize;
+use shardnote_command::output::Report;
 use shardnote_wallet::WalletError;
 use utoipa::ToSchema;
 
-use crate::wallet::{error_codes, messages::remove_rule_ids, results::Failure};
+use crate::wallet::{
+    error_codes,
+    messages::remove_rule_ids,
+    results::{Failure, PaymentResult, build_report},
+};
 
 pub(super) struct HttpError {
     status: StatusCode,
@@ -69,6 +74,18 @@ impl HttpError {
             error_codes::UNAVAILABLE,
             message,
         )
+    }
+
+    /// Tells the client that an earlier request's `payment` may still be made.
+    pub fn with_payment(mut self, payment: Option<PaymentResult>) -> Self {
+        self.body.failure.payment = payment.or(self.body.failure.payment);
+        self
+    }
+
+    /// Returns the report of a command that has failed with this error.
+    pub fn to_report(&self) -> Report {
+        let failure = &self.body.failure;
+        build_report(failure, String::new(), Some(failure))
     }
 
     pub fn with_approval_id(mut self, approval_id: String) -> Self {

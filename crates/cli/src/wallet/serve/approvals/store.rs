@@ -43,7 +43,7 @@ pub struct Approval {
     pub path: String,
     /// Its idempotency key.
     pub payment_id: String,
-    /// The most that it pays.
+    /// What it pays. A payment with `all` pays the balance at the time of its proof.
     pub amount: Amount,
     pub status: ApprovalStatus,
     /// The name of a token.

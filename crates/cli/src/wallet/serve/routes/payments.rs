@@ -40,11 +40,11 @@ pub(super) fn add_routes(api: &mut Api) {
     api.add_route(&[Scope::Spend], routes!(cancel_payment));
 }
 
-/// Tells whether the ledger has settled or cancelled `id`, so that no request can spend under it.
-async fn is_id_final(wallet: &Wallet, id: &PaymentId) -> Result<bool, WalletError> {
+/// Returns what this copy has stored of its own payment `id`.
+async fn find_state(wallet: &Wallet, id: &PaymentId) -> Result<Option<PaymentState>, WalletError> {
     match wallet.read_payment(id).await {
-        Ok((state, _)) => Ok(state.is_final()),
-        Err(WalletError::UnknownPayment) => Ok(false),
+        Ok((state, _)) => Ok(Some(state)),
+        Err(WalletError::UnknownPayment) => Ok(None),
         Err(error) => Err(error),
     }
 }
@@ -92,14 +92,23 @@ async fn create_payment(
         memo: parse_memo(body.memo.clone(), "memo")?.unwrap_or_default(),
     };
     let (request, amount) = wallet.prepare_transfer(transfer, &options).await?;
+    let mut live_state = None;
     let describe_spending = async {
-        // A payment that lacks funds fails here, and uses none of the limit.
-        let quote = wallet.quote_request(&request, amount, &options).await?;
-        let is_final = is_id_final(wallet, &request.id).await?;
+        let (state, fee) = (find_state(wallet, &request.id).await?, wallet.genesis().fee);
+        let is_final = state.is_some_and(PaymentState::is_final);
+        live_state =
+            state.filter(|state| matches!(state, PaymentState::Stored(status) if status.is_live()));
+        // A payment that lacks funds fails here, and uses none of the limit. A quote syncs and waits.
+        if !is_final
+            && live_state.is_none()
+            && wallet.get_balance().await?.private.0 < amount.0.saturating_add(fee.0)
+        {
+            wallet.quote_request(&request, amount, &options).await?;
+        }
         Ok(Spending {
             id: request.id.clone(),
             due_amount: if is_final { Amount(0) } else { amount },
-            fees: quote.fees,
+            fees: if is_final { Amount(0) } else { fee },
             is_whole_balance: body.all,
             payees: vec![SpendingPayee {
                 to,
@@ -108,7 +117,11 @@ async fn create_payment(
             }],
         })
     };
-    spender.authorize_spending(describe_spending).await?;
+    if let Err(error) = spender.authorize_spending(describe_spending).await {
+        return Err(
+            error.with_payment(live_state.map(|state| PaymentResult::new(&request.id, state)))
+        );
+    }
     let result = match wallet.pay(&request, &options).await {
         Ok(outcome) => PaymentResult::from_outcome(&outcome),
         Err(WalletError::WaitTimeout { status, .. }) => PaymentResult {
@@ -166,10 +179,11 @@ async fn cancel_payment(
 ) -> Reply<LookupResult> {
     let (wallet, id) = (&service.wallet, parse_id(&id)?);
     let describe_spending = async {
+        let is_final = (find_state(wallet, &id).await?).is_some_and(PaymentState::is_final);
         Ok(Spending {
             id: id.clone(),
             due_amount: Amount(0),
-            fees: if is_id_final(wallet, &id).await? {
+            fees: if is_final {
                 Amount(0)
             } else {
                 wallet.genesis().fee

@@ -1,0 +1,73 @@
+//! `docs/integration.md`, and a generated client of the HTTP API, through kills of the server.
+
+use std::{env, fs, net::TcpListener, path::Path, process::Command};
+
+use shardnote_devnet::WALLET_PASSPHRASE;
+
+use crate::{
+    guides::run_guide,
+    support::{EXECUTABLE, TestDevnet},
+};
+
+const CRATE_DIRECTORY: &str = env!("CARGO_MANIFEST_DIR");
+
+/// Returns a `PATH` with `shardnote`, and with the Python packages of `.ci/test-requirements.txt`.
+fn build_search_path() -> String {
+    let python_directory = Path::new(CRATE_DIRECTORY).join("../../target/test-python/bin");
+    let python_directory = (python_directory.canonicalize())
+        .expect(".ci/install-tools has installed the Python packages");
+    let executable_directory = Path::new(EXECUTABLE).parent().unwrap();
+    format!(
+        "{}:{}:{}",
+        executable_directory.display(),
+        python_directory.display(),
+        env::var("PATH").unwrap()
+    )
+}
+
+#[test]
+fn integration_guide_and_generated_client_work() {
+    let search_path = build_search_path();
+    let devnet = TestDevnet::start();
+    let [customer, _, supplier] =
+        ["customer", "store", "supplier"].map(|name| devnet.create_wallet(name, 0));
+    devnet.run(&format!(
+        "devnet fund --dir net --to {customer} --amount 200"
+    ));
+    let listeners = [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
+    let [port, hook_port] =
+        listeners.map(|listener| listener.local_addr().unwrap().port().to_string());
+    let variables = [
+        ("PATH", search_path.as_str()),
+        (
+            "BASH_ENV",
+            &format!("{CRATE_DIRECTORY}/tests/devnet/kill_server.sh"),
+        ),
+        ("PORT", &port),
+        ("HOOK_PORT", &hook_port),
+        ("SUPPLIER", &supplier),
+    ];
+    let stdout = run_guide(&devnet, "integration.md", &variables);
+    for expected in [
+        "Ship order-17 for 80.00",
+        "\"approval_required\"",
+        "\"private\":\"19.99\"",
+    ] {
+        assert!(stdout.contains(expected), "{expected} is not in {stdout}");
+    }
+    let kills = fs::read_to_string(devnet.root.path().join("server-kills.log")).unwrap();
+    assert_eq!(kills.lines().count(), 4, "{kills}");
+    let balances = ["customer", "store", "supplier"].map(|name| devnet.fetch_balance(name));
+    assert_eq!(balances, ["119.99", "19.99", "60.00"]);
+
+    let status = Command::new("python3")
+        .args([
+            "-B",
+            &format!("{CRATE_DIRECTORY}/tests/generated_client.py"),
+        ])
+        .current_dir(devnet.root.path())
+        .env("PATH", &search_path)
+        .env("SHARDNOTE_PASSPHRASE", WALLET_PASSPHRASE)
+        .status();
+    assert!(status.unwrap().success());
+}
