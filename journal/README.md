@@ -97,6 +97,7 @@ Write one file for each design decision, and list it here. Add a bug as a sectio
 - [Proving key downloads on slow links](key-downloads.md)
 - [A wallet after its blocks are undone](history-conflict.md)
 - [Fewer error variants, and a generated table of their codes](error-codes.md)
+- [Tokens, approvals and webhooks of the HTTP API](http-api.md)
 - [Moving a wallet to another shard or mnemonic](moving-a-wallet.md)
 - [A proof of income that a payment to oneself cannot imitate](income-proofs.md)
 - [Tills](tills.md). **For new tills, its scanning is superseded by [till-tags](till-tags.md).**

@@ -14,6 +14,8 @@ macro_rules! define_error_codes {
 }
 
 define_error_codes! {
+    API_DATABASE_FAILED = "api_database_failed"
+        "HTTP 500: `api.sqlite` cannot be read or written.",
     APPROVAL_REJECTED = "approval_rejected"
         "HTTP 403: the approval `approval_id` of this request was rejected.",
     APPROVAL_REQUIRED = "approval_required"
@@ -22,8 +24,6 @@ define_error_codes! {
         "HTTP 409: the name of a token or webhook is taken, or an approval is rejected or has expired.",
     FORBIDDEN = "forbidden"
         "HTTP 403: the token lacks the operation's scope, or would approve its own request.",
-    INTERNAL = "internal"
-        "HTTP 500: the server cannot read or write `api.sqlite`.",
     INVALID_REQUEST = "invalid_request"
         "HTTP 400 or 405: the method, a header, the query or the body is invalid.",
     NOT_CONFIRMED = "not_confirmed"
@@ -53,7 +53,7 @@ pub(super) fn get_error_class(kind: ErrorKind) -> (StatusCode, &'static str) {
         ErrorKind::NotFound => (StatusCode::NOT_FOUND, NOT_FOUND),
         ErrorKind::Conflict => (StatusCode::CONFLICT, CONFLICT),
         ErrorKind::Unavailable => (StatusCode::SERVICE_UNAVAILABLE, UNAVAILABLE),
-        ErrorKind::Internal => (StatusCode::INTERNAL_SERVER_ERROR, INTERNAL),
+        ErrorKind::Internal => (StatusCode::INTERNAL_SERVER_ERROR, "internal"),
     }
 }
 

@@ -10,7 +10,7 @@ use axum::{
 };
 use serde::Serialize;
 use shardnote_command::output::Report;
-use shardnote_wallet::WalletError;
+use shardnote_wallet::{ErrorKind, WalletError};
 use utoipa::ToSchema;
 
 use crate::wallet::{
@@ -156,11 +156,11 @@ impl From<WalletError> for HttpError {
 }
 
 impl From<rusqlite::Error> for HttpError {
-    fn from(error: rusqlite::Error) -> Self {
-        Self::new(
-            StatusCode::INTERNAL_SERVER_ERROR,
-            error_codes::INTERNAL,
-            format!("cannot use {}: {error}", super::database::FILE_NAME),
-        )
+    fn from(cause: rusqlite::Error) -> Self {
+        let (status, class) = error_codes::get_error_class(ErrorKind::Internal);
+        let message = format!("cannot use {}: {cause}", super::database::FILE_NAME);
+        let mut error = Self::new(status, class, message);
+        error.body.failure.error_code = error_codes::API_DATABASE_FAILED;
+        error
     }
 }
