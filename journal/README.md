@@ -75,6 +75,7 @@ Write one file for each design decision, and list it here. Add a bug as a sectio
 
 - [Light wallets](light-wallet.md). **Superseded by [light-wallet-heads](light-wallet-heads.md).**
 - [Light wallets with a head note](light-wallet-heads.md)
+- [Return addresses and refunds of sales](return-addresses.md)
 - [Tree paths for wallets that do not scan](spend-context.md)
 - [Tables and private queries](tables.md). **Its query shapes are superseded by [sync-queries](sync-queries.md).**
 - [The kernel of table queries](table-kernel.md)

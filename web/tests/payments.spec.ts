@@ -199,5 +199,5 @@ test("a payment that is refunded while the browser is closed is not made again",
   await member.tapControl("Pay 99.99");
   await member.expectHeading("Settled");
   await member.expectBalance("0.00");
-  await expect(member.history).toHaveText([/−99.99Settled/, /−0.01Refunded/, /\+100.00Settled/]);
+  await expect(member.history).toHaveText([/−99.99Settled/, /−0.01Not delivered/, /\+100.00Settled/]);
 });

@@ -54,7 +54,7 @@ test("a vendor finds an unpaid invoice again, sees it expire, and is told of a s
   await expect(vendor.page.getByRole("alert")).toBeHidden();
 });
 
-test("neither the payer nor the vendor needs a sync", async ({ openPhone }) => {
+test("a sale needs no sync, and its refunds reach the customer", async ({ openPhone }) => {
   const [vendor, customer] = await Promise.all([openPhone(), openPhone()]);
   await Promise.all([vendor.createWallet(), customer.createFundedWallet("100")]);
   for (const phone of [vendor, customer]) {
@@ -68,4 +68,41 @@ test("neither the payer nor the vendor needs a sync", async ({ openPhone }) => {
   await customer.tapControl("Pay 5.01");
   await vendor.expectHeading("Paid");
   await customer.expectHeading("Settled");
+  const receipt = await customer.page.getByText(/^R-/).innerText();
+  await expect(vendor.page.getByText(receipt)).toBeVisible();
+  for (const phone of [vendor, customer]) await phone.context.unrouteAll();
+
+  await test.step("the vendor returns two equal parts, and no more than the rest", async () => {
+    const reviewRefund = async (amount: string) => {
+      await vendor.showHome();
+      await vendor.tapControl(/^Tea/);
+      await vendor.tapControl("Refund");
+      await vendor.submitForm({ Amount: amount }, "Continue");
+    };
+    for (const amount of ["2", "2"]) {
+      await reviewRefund(amount);
+      await vendor.tapControl("Pay 2.01");
+      await vendor.expectHeading("Settled");
+    }
+    await reviewRefund("1.01");
+    await vendor.expectAlert("That is more than is left of this sale.");
+    await checkScreen(vendor.page, "refund");
+    await customer.expectBalance("98.99");
+    await expect(customer.history).toHaveText([/^Refund.*\+2.00/, /^Refund.*\+2.00/, /^Tea/, /Wage/]);
+  });
+
+  await test.step("a customer can decline the return address", async () => {
+    await customer.tapControl("Settings");
+    await customer.page.getByLabel("Let shops refund me").uncheck();
+    await vendor.showHome();
+    await vendor.createInvoice("3", "Bun");
+    await customer.showHome();
+    await customer.scanScreen(vendor);
+    await customer.tapControl("Pay 3.01");
+    await vendor.expectHeading("Paid");
+    await vendor.showHome();
+    await vendor.tapControl(/^Bun/);
+    await vendor.expectHeading("Sale");
+    await expect(vendor.page.getByRole("link", { name: "Refund" })).toBeHidden();
+  });
 });

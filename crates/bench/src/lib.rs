@@ -8,5 +8,6 @@ pub mod parents;
 pub mod payday;
 mod replay;
 pub mod report;
+pub mod statement;
 pub mod store;
 pub mod wallet;

@@ -6,8 +6,8 @@ use anyhow::Result;
 use clap::Parser;
 use shardnote_bench::{
     catch_up::CatchUpCommand, crypto, history::HistoryCommand, latency::LatencyCommand,
-    parents::ParentsCommand, payday::PaydayCommand, report::create_report, store::StoreCommand,
-    wallet::WalletCommand,
+    parents::ParentsCommand, payday::PaydayCommand, report::create_report,
+    statement::StatementCommand, store::StoreCommand, wallet::WalletCommand,
 };
 use shardnote_command::output::{Report, run_program};
 use shardnote_faults::{FaultsCommand, flood::FloodCommand};
@@ -40,6 +40,8 @@ enum Command {
     Payroll(PaydayCommand),
     /// Time `wallet send --all` from many small notes, with real proofs on a running devnet
     Sweep(PaydayCommand),
+    /// Time `wallet statement` over a synthetic history of many sales, on a running devnet
+    Statement(StatementCommand),
     /// Compare proving, verification and scanning with Orchard on one core
     Crypto,
     /// Check and insert nullifiers in one large store
@@ -67,6 +69,7 @@ fn run_command(command: Command) -> Result<Report> {
         Command::Latency(command) => create_report(&command.run()?),
         Command::Payroll(command) => create_report(&command.measure_payroll()?),
         Command::Sweep(command) => create_report(&command.measure_sweep()?),
+        Command::Statement(command) => create_report(&command.run()?),
         Command::Wallet(command) => create_report(&command.run()?),
         Command::CatchUp(command) => create_report(&command.run()?),
         Command::Crypto => create_report(&crypto::run()?),

@@ -24,6 +24,8 @@ class Client:
         self.host, self.token = host, token
         self.document = json.load(self.open_response("GET", "/openapi.json", headers={"Authorization": ""}))
         self.used_operations = set()
+        # The receipt number in the path of every later call.
+        self.receipt = "R-0000-0000-0000-0000"
 
     def open_response(self, method, path, body=None, headers=None):
         connection = http.client.HTTPConnection(self.host, timeout=TIMEOUT_SECONDS)
@@ -53,7 +55,7 @@ class Client:
     def call(self, method, template, body=None, key=None, query="", expected_status=200, headers=None):
         """`key` is the idempotency key of a POST, and the id in the path of a GET."""
         key_header = {"Idempotency-Key": key} if key and method == "POST" else {}
-        response = self.open_response(method, template.format(id=key, name=key) + query, body, {**key_header, **(headers or {})})
+        response = self.open_response(method, template.format(id=key, name=key, receipt=self.receipt) + query, body, {**key_header, **(headers or {})})
         value = json.load(response)
         assert response.status == expected_status, (template, response.status, value)
         responses = self.document["paths"][template][method.lower()]["responses"]
@@ -132,7 +134,8 @@ def check_invoice(customer, shop):
     with ThreadPoolExecutor() as pool:
         outcomes = list(pool.map(lambda key: customer.pay("/v1/payments", key, {"to": invoice["uri"]}), ["tea", "tea", '"tea"']))
     assert all(outcome.pop("as_of") > 0 for outcome in outcomes)
-    assert outcomes == [{"id": "tea", "amount": "12.50", "status": "settled", "final": True}] * 3
+    [shop.receipt] = shop.call("GET", "/v1/requests/{id}", key="order-1")["receipts"]
+    assert outcomes == [{"id": "tea", "amount": "12.50", "status": "settled", "final": True, "receipt": shop.receipt}] * 3
     customer.pay("/v1/payments", "tea-again", {"to": invoice["uri"]}, 409)
     cursor, payment = next(events)
     assert (payment["request_id"], payment["amount"], payment["memo"]) == ("order-1", "12.50", "Tea")
@@ -186,6 +189,36 @@ def check_cancellation(customer, shop, address):
     assert [(event["kind"], event["is_refund"]) for event in events[-2:]] == [("cancellation", False), ("private", False)]
 
 
+def check_sales(customer, shop):
+    """`shop.receipt` is that of the sale of 12.50."""
+    assert shop.call("GET", "/v1/sales/{receipt}")["request_id"] == "order-1"
+    customer.call("GET", "/v1/sales/{receipt}", expected_status=404)
+    for expected_status in [200, 409]:
+        shop.call("POST", "/v1/sales/{receipt}/confirm", expected_status=expected_status)
+    with ThreadPoolExecutor() as pool:
+        refunds = list(pool.map(lambda key: shop.pay("/v1/sales/{receipt}/refunds", key, {"amount": "2.50"}), ["spilled"] * 2))
+    assert [(refund["status"], refund["sale"]["returned"]) for refund in refunds] == [("settled", "2.50")] * 2, refunds
+    for key, body, error_code in [("spilled", {"amount": "1"}, "payment_id_reused"), ("rest", {}, "refund_exceeds_sale")]:
+        assert shop.pay("/v1/sales/{receipt}/refunds", key, body, 409)["error_code"] == error_code
+    assert customer.call("GET", "/v1/balance")["private"] == "76.51"
+    assert customer.call("GET", "/v1/payments")["payments"][-1]["return_of"] == shop.receipt
+
+    shop.call("POST", "/v1/requests", {"amount": "3"}, "order-3")
+    for key, expected_status in [("order-3", 200), ("order-3", 200), ("order-1", 409), ("order-4", 404)]:
+        shop.call("POST", "/v1/requests/{id}/cancel", key=key, expected_status=expected_status)
+    for query, expected_ids in [("?status=cancelled", ["order-3"]), ("?after=order-1&status=paid", ["order-2"])]:
+        assert [request["id"] for request in shop.call("GET", "/v1/requests", query=query)["requests"]] == expected_ids
+    sales = shop.call("GET", "/v1/sales")["sales"]
+    assert len(sales) == 12 and shop.call("GET", "/v1/sales", query=f"?after={sales[4]['receipt']}")["sales"] == sales[5:]
+    for query in ["?from=yesterday", "?from=2027-01-02&to=2027-01-01", "?time_zone=Mars/Base", "?day=1"]:
+        shop.call("GET", "/v1/statement", query=query, expected_status=400)
+    statement = shop.call("GET", "/v1/statement", query="?time_zone=%2B08:00")
+    totals = statement["totals"]
+    assert (totals["sales"], totals["returned"]) == ("25.95", "2.50"), statement
+    assert int(statement["closing_balance"].replace(".", "")) == 2345 - int(totals["fees"].replace(".", "")), statement
+    assert shop.call("GET", "/v1/statement", query="?from=9000-01-01")["rows"] == []
+
+
 def create_token(executable, directory, name, scopes):
     """Returns the headers of a request with a new token."""
     command = [executable, "wallet", "--dir", directory, "token", "create", name, "--scope", scopes]
@@ -213,6 +246,8 @@ def check_scopes(client, headers_by_scope):
         for headers in [headers for token_scopes, headers in callers if scopes and not scopes & token_scopes]:
             assert client.call(method.upper(), path, key="x", headers=headers, expected_status=403)["error_code"] == "forbidden"
     # A web shop's token reaches only the invoices whose ids it knows.
+    client.call("POST", "/v1/sales/{receipt}/confirm", headers=headers_by_scope["invoice"], expected_status=403)
+    del operations["/v1/sales/{receipt}/confirm", "post"]
     for (path, method), scopes in operations.items():
         assert "invoice" not in scopes or re.fullmatch(r"post /v1/requests|\w+ /v1/requests/\{id\}(/cancel)?", f"{method} {path}"), path
         assert "read" not in scopes or method == "get", path
@@ -251,6 +286,7 @@ def check_approvals(customer, shop, address, approver):
         (customer, "/v1/payments", "limited-balance", {"to": address, "all": True}),
         (customer, "/v1/payments/{id}/cancel", "limited-cancellation", None),
         (customer, "/v1/payrolls", "limited-payroll", {"payments": [payment]}),
+        (shop, "/v1/sales/{receipt}/refunds", "limited-refund", {"amount": "1.00"}),
     ]
     spending_paths = {path for (path, method), scopes in list_operations(shop).items() if "spend" in scopes and method != "get"}
     assert {path for _, path, _, _ in requests} == spending_paths, "each operation that spends needs a row in `requests`"
@@ -275,14 +311,16 @@ def main(executable, customer_directory, shop_directory):
             check_refusals(customer, address)
             check_payroll_and_sweep(customer, shop, address, check_invoice(customer, shop))
             check_cancellation(customer, shop, address)
+            check_sales(customer, shop)
             scopes = ["invoice", "read", "spend", "approve", "admin"]
             headers_by_scope = {scope: create_token(executable, shop_directory, scope, scope) for scope in scopes}
             check_scopes(shop, headers_by_scope)
             check_administration(shop, shop_directory, headers_by_scope["admin"])
-    used_operations = customer.used_operations | shop.used_operations
+    used_operations, receipt = customer.used_operations | shop.used_operations, shop.receipt
     approver = create_token(executable, customer_directory, "approver", "approve")
     with serve_wallet(executable, customer_directory, "--approval-above", "0") as customer:
         with serve_wallet(executable, shop_directory, "--approval-above", "0", "--sweep-above", "0") as shop:
+            shop.receipt = receipt
             check_approvals(customer, shop, address, approver)
     assert used_operations | customer.used_operations | shop.used_operations == set(list_operations(shop))
 

@@ -59,7 +59,9 @@ fn create_command(arguments: &[&str]) -> Command {
 
 fn assert_settled(json: &Value, id: &str) {
     let as_of = json["as_of"].as_u64().unwrap();
-    let expected = json!({ "id": id, "status": "settled", "as_of": as_of, "final": true });
+    let receipt = get_text(json, "receipt");
+    let expected =
+        json!({ "id": id, "status": "settled", "as_of": as_of, "final": true, "receipt": receipt });
     assert_eq!(*json, expected);
 }
 

@@ -89,15 +89,15 @@ fn apply_income(store: &Store, hit: &Hit, opened: &OpenedNote) -> Result<()> {
     let mut payment = Payment::from_incoming_note(store.account, opened, hit.output.commitment);
     // Rule TAG-5: otherwise a payer could test whether two requests belong to one wallet.
     // All addresses of a till show that anyway.
-    if store.account.till_key.is_none()
-        && !hit
-            .tag
-            .key
-            .matches_diversifier(store.account, opened.diversifier)
-    {
+    let key = hit.tag.key;
+    let has_own_key = key.matches_diversifier(store.account, opened.diversifier)
+        || (store.find_purchase(opened.diversifier)?)
+            .is_some_and(|purchase| KeyId::from_return_key(purchase.tag_key) == key);
+    if store.account.till_key.is_none() && !has_own_key {
         payment.payee = None;
     }
-    store.write_save_time(hit.output.commitment, hit.batch.save_time_ms)?;
+    let (source_shard, save_time_ms) = (hit.batch.leaf.source_shard, hit.batch.save_time_ms);
+    store.record_sale(hit.output.commitment, opened, source_shard, save_time_ms)?;
     store.insert_payment(&mark_saved(store, payment, &hit.batch), None, None)
 }
 
@@ -139,6 +139,9 @@ fn apply_head(store: &Store, hit: &Hit, opened: &OpenedNote) -> Result<()> {
     spend_inputs(store, state.head, &memo, input_total, hit)?;
     apply_name_records(store, &memo.read_names())?;
     for (payment, sent) in payments {
+        if let Some((_, sent)) = &sent {
+            store.record_purchase(sent, hit.batch.save_time_ms)?;
+        }
         // Tables do not hold a batch's index, so its block height identifies it.
         let undecided = sent.map(|(output_index, sent)| {
             let batch_path = hit.transaction_outputs[output_index].1.clone();

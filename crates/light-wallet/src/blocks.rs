@@ -16,9 +16,11 @@ use shardnote_protocol::{
     witness::TreeKind,
 };
 use shardnote_wallet_core::{
+    account::Account,
     context::Context,
     error::{GatewayFault, Result, WalletError},
     platform::MaybeSend,
+    store::Purchase,
 };
 
 use crate::{
@@ -92,11 +94,13 @@ impl BatchSearcher {
         }
     }
 
-    /// Returns the hits in `batches`, which are the next leaves of `paths`.
+    /// Returns the hits in `batches`, which are the next leaves of `paths`. `purchases` must have those
+    /// of the wallet's transactions in `batches`.
     pub async fn search_batches(
         &mut self,
         context: &Context,
         batches: Vec<Batch>,
+        purchases: Vec<Purchase>,
         paths: &mut PathCollector,
         groups: &mut CompleteGroups,
     ) -> Result<Vec<Hit>> {
@@ -112,6 +116,7 @@ impl BatchSearcher {
         if let Some(earlier_search) = self.search.take() {
             search.merge_earlier(earlier_search);
         }
+        search.add_purchases(purchases);
         self.lookup_keys.retain(|tag, _| tag.day >= first_day);
         let mut hits = Vec::new();
         for (batch, output_indexes) in process_batches(context, batches, index_lookup_keys).await {
@@ -213,6 +218,25 @@ pub(crate) fn attach_transactions(hits: &mut [Hit], blocks: &[CompactBlock]) {
     }
 }
 
+/// Rule RETURN-2: returns the wallet's purchases in `blocks`, which a later block can refund.
+pub(crate) fn find_purchases(account: &Account, blocks: &[CompactBlock]) -> Vec<Purchase> {
+    let mut purchases = Vec::new();
+    for block in blocks {
+        let Some(batch) = block.header.batch_header() else {
+            continue;
+        };
+        let outputs = block
+            .transactions
+            .iter()
+            .flat_map(|effects| &effects.outputs);
+        let sent_notes = outputs.filter_map(|output| output.open_as_payer(&account.viewing_key));
+        purchases.extend(
+            sent_notes.filter_map(|sent| Purchase::from_sent_note(&sent, batch.save_time_ms())),
+        );
+    }
+    purchases
+}
+
 fn list_outputs(block: &CompactBlock) -> impl Iterator<Item = &CompactOutput> {
     block
         .transactions
@@ -279,8 +303,15 @@ impl OperatorPool {
                 })
             });
             let batches = batches.collect();
+            let purchases = find_purchases(&self.context.account, &blocks);
             let mut new_hits = searcher
-                .search_batches(&self.context, batches, &mut paths, &mut checkpoint.groups)
+                .search_batches(
+                    &self.context,
+                    batches,
+                    purchases,
+                    &mut paths,
+                    &mut checkpoint.groups,
+                )
                 .await?;
             attach_transactions(&mut new_hits, &blocks);
             hits.extend(new_hits);

@@ -1,13 +1,14 @@
 //! Downloads every minted batch: for a device that reads by scanning, and for a recovery.
 
 use shardnote_protocol::{
-    chain::ChainId, spend_context::LeafCounts, tree::Frontier, witness::TreeKind,
+    chain::ChainId, compact::CompactBlock, spend_context::LeafCounts, tree::Frontier,
+    witness::TreeKind,
 };
 use shardnote_wallet_core::error::{GatewayFault, Result, WalletError};
 
 use crate::{
     apply::apply_hits,
-    blocks::{Batch, BatchSearcher, PathCollector, attach_transactions},
+    blocks::{Batch, BatchSearcher, PathCollector, attach_transactions, find_purchases},
     checkpoint::{VerifiedCheckpoint, get_leaf_counts},
     hit::BatchLocation,
     operators::{DECODING_TICKS_PER_EPOCH, OperatorPool},
@@ -35,17 +36,27 @@ impl OperatorPool {
             .iter()
             .filter(|batch| batch.location.leaf.source_shard == self.context.shard());
         let mut home_heights: Vec<_> = home_batches.map(|batch| batch.location.height).collect();
-        let mut searcher = BatchSearcher::new(None, true);
-        let mut hits = searcher
-            .search_batches(&self.context, batches, &mut paths, &mut checkpoint.groups)
-            .await?;
+        let mut home_blocks = Vec::new();
         // Only shard blocks hold payer records. Fetching all of them hides which has an own transaction.
         while let Some(&height) = home_heights.first() {
             self.wait_for_tick(DECODING_TICKS_PER_EPOCH).await;
             let blocks = self.fetch_blocks(height, u64::MAX).await?;
-            attach_transactions(&mut hits, &blocks);
-            home_heights.retain(|&other| other >= height + blocks.len() as u64);
+            let end_height = height + blocks.len() as u64;
+            let is_needed = |block: &CompactBlock| home_heights.contains(&block.header.height);
+            home_blocks.extend(blocks.into_iter().filter(is_needed));
+            home_heights.retain(|&other| other >= end_height);
         }
+        let purchases = find_purchases(&self.context.account, &home_blocks);
+        let mut hits = BatchSearcher::new(None, true)
+            .search_batches(
+                &self.context,
+                batches,
+                purchases,
+                &mut paths,
+                &mut checkpoint.groups,
+            )
+            .await?;
+        attach_transactions(&mut hits, &home_blocks);
         self.commit_findings(checkpoint, move |store| {
             apply_hits(store, &hits)?;
             LightState::write_position(store, ReadPosition::Scan(ScanStart::Epoch(next_epoch)))

@@ -7,7 +7,10 @@ use shardnote_protocol::{
     tree::MerklePath,
     witness::TreeKind,
 };
-use shardnote_wallet_core::store::{NoteOpening, OwnedNote};
+use shardnote_wallet_core::{
+    account::Account,
+    store::{NoteOpening, OwnedNote, Purchase},
+};
 
 use crate::keys::TagId;
 
@@ -37,6 +40,13 @@ pub(crate) struct Hit {
     pub batch_path: MerklePath,
     /// Empty unless the output may be a head that the wallet has not applied.
     pub transaction_outputs: TransactionOutputs,
+}
+
+impl Hit {
+    /// Returns the position of its batch in the tree, and that of its output in the batch.
+    pub fn get_location(&self) -> (u64, u64) {
+        (self.batch.position, self.batch_path.position)
+    }
 }
 
 impl BatchLocation {
@@ -94,4 +104,15 @@ impl BatchLocation {
             position: self.position,
         }
     }
+}
+
+/// Returns the purchases in the transactions of the heads among `hits`.
+pub(crate) fn list_purchases(account: &Account, hits: &[Hit]) -> Vec<Purchase> {
+    let purchases = hits.iter().flat_map(|hit| {
+        hit.transaction_outputs.iter().filter_map(|(output, _)| {
+            let sent = output.open_as_payer(&account.viewing_key)?;
+            Purchase::from_sent_note(&sent, hit.batch.save_time_ms)
+        })
+    });
+    purchases.collect()
 }

@@ -30,6 +30,10 @@ pub(crate) enum Series {
     },
     /// Its index 0 shows a till its retirement.
     Retirement,
+    /// Its index 0 is the key of one return address (rule RETURN-2).
+    Return {
+        tag_key: TagKey,
+    },
 }
 
 /// Names one of the wallet's tag keys.
@@ -67,7 +71,7 @@ impl Series {
     /// Rule TAG-4: returns how many indexes after the highest used one every device looks up.
     pub fn gap_limit(self) -> u64 {
         match self {
-            Self::Head => 0,
+            Self::Head | Self::Return { .. } => 0,
             Self::Standing => 16,
             Self::Invoice { .. } | Self::Sale { .. } => 32,
             Self::Retirement => 1,
@@ -86,7 +90,22 @@ impl KeyId {
         index: 0,
     };
 
+    pub fn from_return_key(tag_key: TagKey) -> Self {
+        Self {
+            series: Series::Return { tag_key },
+            index: 0,
+        }
+    }
+
+    /// Tells whether the key belongs to a series with further indexes.
+    pub fn is_request(self) -> bool {
+        self.series.gap_limit() > 0
+    }
+
     pub fn derive_tag_key(self, account: &Account) -> TagKey {
+        if let Series::Return { tag_key } = self.series {
+            return tag_key;
+        }
         if let (Self::RETIREMENT, Some(key)) = (self, &account.till_key) {
             return key.secret.derive_retirement_tag_key();
         }

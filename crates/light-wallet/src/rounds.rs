@@ -65,12 +65,12 @@ impl TagLookup {
         } else if self.tag.key == KeyId::HEAD {
             self.tag.counter + EXPECTED_HEAD_COUNT
         } else {
-            self.tag.counter
+            self.tag.counter.max(1)
         }
     }
 
     fn is_first_of_request(&self) -> bool {
-        self.tag.counter == 0 && self.tag.key != KeyId::HEAD
+        self.tag.counter == 0 && self.tag.key.is_request()
     }
 }
 
@@ -110,8 +110,8 @@ impl<'a> TableSearch<'a> {
 
     /// Returns the note rows of each matched tag. A lookup that only filled a round is left out,
     /// so all devices find the same outputs.
-    pub fn into_matched_rows(self) -> BTreeMap<TagId, Vec<u64>> {
-        self.matched_rows
+    pub fn matched_rows(&self) -> &BTreeMap<TagId, Vec<u64>> {
+        &self.matched_rows
     }
 
     fn list_unresolved(&mut self, search: &mut TagSearch) -> Vec<TagLookup> {
@@ -198,6 +198,7 @@ mod tests {
             head_counts: BTreeMap::new(),
             undecided_tags: BTreeSet::new(),
             sale_hours: None,
+            return_days: BTreeMap::new(),
         };
         let (mut table, mut capacities) = (TableSearch::new(&[DAY]), Vec::new());
         while let Some(round) = table.plan_round(&mut search) {
@@ -214,10 +215,7 @@ mod tests {
             let results = results.collect();
             table.record_results(round, results);
         }
-        (
-            capacities,
-            table.into_matched_rows().values().flatten().count(),
-        )
+        (capacities, table.matched_rows().values().flatten().count())
     }
 
     /// Rule LIGHT-4: operators cannot tell a wage or a few sales from an idle day.

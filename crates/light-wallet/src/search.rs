@@ -1,6 +1,15 @@
 //! Rule TAG-6: the one search for the wallet's tags, in a tag table or a batch.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::RangeInclusive,
+};
+
+use shardnote_protocol::{
+    request::{TagKey, get_tag_period},
+    return_address::compute_return_expiry_ms,
+};
+use shardnote_wallet_core::store::Purchase;
 
 use crate::{
     head::Head,
@@ -23,6 +32,8 @@ pub(crate) struct TagSearch {
     pub undecided_tags: BTreeSet<TagId>,
     /// Set in a till.
     pub sale_hours: Option<SaleHours>,
+    /// The tag key of each return address, with the days on which a refund can use it.
+    pub return_days: BTreeMap<TagKey, RangeInclusive<u64>>,
 }
 
 impl TagSearch {
@@ -64,12 +75,39 @@ impl TagSearch {
             }
             self.unused_indexes.insert(series, unused_index);
         }
+        let returns = self
+            .return_days
+            .iter()
+            .filter(|(_, days)| days.contains(&day));
+        for key in Vec::from_iter(returns.map(|(&tag_key, _)| KeyId::from_return_key(tag_key))) {
+            self.search_counters(
+                TagId {
+                    day,
+                    key,
+                    counter: 0,
+                },
+                &mut has_match,
+            );
+        }
+    }
+
+    /// Rule RETURN-2: adds the return addresses of `purchases`, and tells whether any is new.
+    pub fn add_purchases(&mut self, purchases: impl IntoIterator<Item = Purchase>) -> bool {
+        let earlier_count = self.return_days.len();
+        self.return_days
+            .extend(purchases.into_iter().map(|purchase| {
+                let expiry_ms = compute_return_expiry_ms(purchase.save_time_ms);
+                let days = get_tag_period(purchase.save_time_ms)..=get_tag_period(expiry_ms);
+                (purchase.tag_key, days)
+            }));
+        self.return_days.len() > earlier_count
     }
 
     /// Adds the matches of `earlier`, a search of the same sync that is not committed yet.
     pub fn merge_earlier(&mut self, earlier: Self) {
         merge_maxima(&mut self.unused_indexes, earlier.unused_indexes);
         merge_maxima(&mut self.hit_counts, earlier.hit_counts);
+        self.return_days.extend(earlier.return_days);
     }
 
     pub fn get_unused_index(&self, series: Series) -> u64 {

@@ -1,6 +1,9 @@
 //! What a light wallet stores besides the notes and the history.
 
-use std::{collections::BTreeSet, mem::discriminant};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    mem::discriminant,
+};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use shardnote_protocol::{field::FieldElement, header::Header};
@@ -156,7 +159,8 @@ pub(crate) fn read_search(store: &Store, first_day: u64) -> Result<TagSearch> {
     let unused_indexes = all_series
         .into_iter()
         .map(|series| Ok((series, read_unused_index(store, series, MAX_USED_DAY)?)));
-    Ok(TagSearch {
+    let mut search = TagSearch {
+        return_days: BTreeMap::new(),
         unused_indexes: unused_indexes.collect::<Result<_>>()?,
         head_counts: hit_counts
             .iter()
@@ -166,7 +170,9 @@ pub(crate) fn read_search(store: &Store, first_day: u64) -> Result<TagSearch> {
         head: Some(LightState::read(store)?.head).filter(|_| sale_hours.is_none()),
         sale_hours,
         undecided_tags: undecided_tags.into_iter().collect(),
-    })
+    };
+    search.add_purchases(store.list_returnable_purchases(first_day)?);
+    Ok(search)
 }
 
 /// Returns the index after the highest one of `series` that a tag of a day up to `last_day` has used.
@@ -218,7 +224,7 @@ pub(crate) fn record_hit(store: &Store, tag: TagId, batch: &BatchLocation) -> Re
          ON CONFLICT DO UPDATE SET hit_count = excluded.hit_count WHERE hit_count < excluded.hit_count",
         &[&tag.day, &Blob(tag.key), &tag.counter],
     )?;
-    if batch.is_minted() && tag.counter == 0 && tag.key != KeyId::HEAD {
+    if batch.is_minted() && tag.counter == 0 && tag.key.is_request() {
         // Rule TAG-4: a refunded tag can have a day under which a restore does not look up its index.
         let is_accepted = batch.leaf.accept_mask.accepts(store.account.shard);
         let day = if is_accepted { tag.day } else { MAX_USED_DAY };

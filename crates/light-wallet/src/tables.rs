@@ -12,7 +12,7 @@ use shardnote_wallet_core::{account::Account, error::Result};
 
 use crate::{
     head::Head,
-    hit::{BatchLocation, Hit},
+    hit::{BatchLocation, Hit, list_purchases},
     keys::{KeyId, TagId},
     operators::{DECODING_TICKS_PER_EPOCH, OperatorPool, blame_all_operators},
     rounds::{TableSearch, TagLookup},
@@ -117,9 +117,35 @@ impl<'a> TableReader<'a> {
         search: &mut TagSearch,
         groups: &mut CompleteGroups,
     ) -> Result<Vec<Hit>> {
-        let (mut tags, mut row_indexes) = (BTreeSet::new(), Vec::new());
-        let tables = self.manifest.tag_tables().iter();
+        let (pool, tables) = (self.pool, self.manifest.tag_tables().iter());
         let mut table_searches = Vec::from_iter(tables.map(|table| TableSearch::new(&table.days)));
+        let mut hits = (self.fetch_hits(&mut table_searches, search, groups)).await?;
+        if let Some(head) = search.head {
+            self.fetch_transactions(head, &mut hits).await?;
+        }
+        // Rule RETURN-2: only the payer records show the return addresses of another device's purchases.
+        if search.add_purchases(list_purchases(&pool.context.account, &hits)) {
+            pool.wait_for_tick(DECODING_TICKS_PER_EPOCH).await;
+            let transactions =
+                (hits.into_iter()).map(|hit| (hit.get_location(), hit.transaction_outputs));
+            let mut transactions: BTreeMap<_, _> = transactions.collect();
+            hits = (self.fetch_hits(&mut table_searches, search, groups)).await?;
+            for hit in &mut hits {
+                hit.transaction_outputs =
+                    transactions.remove(&hit.get_location()).unwrap_or_default();
+            }
+        }
+        pool.wait_for_tick(DECODING_TICKS_PER_EPOCH).await;
+        Ok(hits)
+    }
+
+    /// Sends the lookups and fetches the rows that `search` still needs, and returns all hits so far.
+    async fn fetch_hits(
+        &mut self,
+        table_searches: &mut [TableSearch<'_>],
+        search: &mut TagSearch,
+        groups: &mut CompleteGroups,
+    ) -> Result<Vec<Hit>> {
         // The tables take turns, because a hit in one can add indexes to one from before ledger time.
         let mut is_complete = false;
         while !is_complete {
@@ -135,22 +161,15 @@ impl<'a> TableReader<'a> {
                 is_complete = false;
             }
         }
-        for (tag, rows) in table_searches
-            .into_iter()
-            .flat_map(TableSearch::into_matched_rows)
-        {
+        let fetched_rows = BTreeSet::from_iter(self.row_indexes.values().copied());
+        let (mut tags, mut row_indexes) = (BTreeSet::new(), Vec::new());
+        for (&tag, rows) in table_searches.iter().flat_map(TableSearch::matched_rows) {
             tags.insert(tag);
-            row_indexes.extend(rows);
+            row_indexes.extend(rows.iter().filter(|row| !fetched_rows.contains(row)));
         }
         self.fetch_rows(&row_indexes, NOTE_ROW_CAPACITY).await?;
-        let mut hits = self
-            .slices
-            .find_hits(&self.pool.context.account, tags.into_iter(), groups);
-        if let Some(head) = search.head {
-            self.fetch_transactions(head, &mut hits).await?;
-        }
-        self.pool.wait_for_tick(DECODING_TICKS_PER_EPOCH).await;
-        Ok(hits)
+        let account = &self.pool.context.account;
+        Ok(self.slices.find_hits(account, tags.into_iter(), groups))
     }
 
     async fn look_up_tags(

@@ -157,7 +157,8 @@ impl Patterns {
             self.add_amount(Label::Private("amount"), note.value);
         }
         // The memo of a light wallet's change is mostly zeros.
-        let memo = (record.role != OutputRole::Change).then(|| opened.memo.to_string());
+        let memo = (record.role != OutputRole::Change)
+            .then(|| opened.memo.split_reference().0.to_string());
         for (name, text) in [
             ("memo", memo.unwrap_or_default()),
             ("payment_id", record.payment_id.to_string()),

@@ -13,6 +13,7 @@ use crate::{
     genesis::Genesis,
     keys::{Diversifier, SpendingKey, ViewingKey},
     note::{Note, Nullifier, derive_rho},
+    order_reference::OrderReference,
     request::TagKey,
     settlement::AnchorOpening,
     signature::{PublicKey, Signature, SigningKey},
@@ -41,6 +42,10 @@ pub struct PlannedOutput {
     pub ledger_expiry_ms: Option<u64>,
     /// Whether the payee's request is an invoice, which the wallet pays once.
     pub is_invoice: bool,
+    /// Whether the payee gets a one-time address of the payer (rule RETURN-1).
+    pub has_return_address: bool,
+    /// That of the payee's request. It fills the end of the memo, if that is free.
+    pub order_reference: Option<OrderReference>,
     /// See [`PayerRecord::part_index`].
     pub part_index: u32,
 }
@@ -138,6 +143,8 @@ impl PlannedOutput {
             expires_at_ms: None,
             ledger_expiry_ms: None,
             is_invoice: false,
+            has_return_address: false,
+            order_reference: None,
             part_index: 0,
         }
     }
@@ -347,8 +354,14 @@ fn create_output(
         memo,
         tag,
         part_index,
+        has_return_address,
+        order_reference,
         ..
     } = planned;
+    let memo = order_reference.map_or_else(
+        || memo.clone(),
+        |reference| memo.append_reference(&reference),
+    );
     let randomness = Zeroizing::new(rng.random::<[u8; 32]>());
     let contents = (rho, &address, value, &memo, role, payment_id, part_index);
     let contents = Zeroizing::new(encode(&contents));
@@ -370,7 +383,10 @@ fn create_output(
         payment_id: payment_id.clone(),
         part_index,
     };
-    Output::create(payer, record, value, rho, memo, &tag)
+    match has_return_address {
+        true => Output::create_with_return_address(payer, record, value, rho, memo, &tag),
+        false => Output::create(payer, record, value, rho, memo, &tag),
+    }
 }
 
 /// Returns a zero-value input that is a function of the arguments. A shard accepts its nullifier

@@ -13,9 +13,11 @@ use crate::{
     address::Address,
     chain::ShardId,
     digest::derive_secret,
+    encoding::encode,
     field::FieldElement,
     keys::{Diversifier, ViewingKey},
     note::Note,
+    return_address::ReturnKey,
     tag::{LookupKey, SIGNED_TAG_SIZE, Tag, TagSigningKey},
     text::{Memo, PaymentId},
     x25519::AgreementKey,
@@ -31,6 +33,9 @@ pub const COMPACT_OUTPUT_SIZE: usize = 32 + 32 + SIGNED_TAG_SIZE + PAYEE_CIPHERT
 
 /// Marks an output with a signed tag. No field element has this bit of its last byte set.
 const SIGNED_TAG_FLAG: u8 = 0x80;
+/// Marks a payee plaintext whose seed is the key of a return address. A shard index has 7 bits.
+const RETURN_ADDRESS_FLAG: u8 = 0x80;
+const SALT_SIZE: usize = 16;
 
 /// The part of an output that a payee needs. Zones store it, and wallets scan it.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -80,6 +85,8 @@ pub struct OpenedNote {
     /// The diversifier of the address that was paid.
     pub diversifier: Diversifier,
     pub memo: Memo,
+    /// `None` unless the payer has given a return address.
+    pub return_key: Option<ReturnKey>,
 }
 
 /// An output as its payer sees it.
@@ -94,10 +101,22 @@ struct PayeePlaintext {
     seed: NoteSeed,
     diversifier: Diversifier,
     value: u64,
-    shard: ShardId,
+    /// The note's shard, and [`RETURN_ADDRESS_FLAG`].
+    shard_and_flag: u8,
     refund_owner: FieldElement,
     rho: FieldElement,
     memo: Memo,
+}
+
+/// The [`PayerRecord`] of an output with a return address, whose diversifier derives the seed.
+/// That leaves room for a salt.
+#[derive(BorshSerialize, BorshDeserialize)]
+struct SaltedRecord {
+    return_diversifier: Diversifier,
+    address: Address,
+    role: OutputRole,
+    payment_id: PaymentId,
+    part_index: u32,
 }
 
 /// The transmission key of an address has small order.
@@ -117,7 +136,7 @@ pub struct OutputScanner {
 crate::impl_redacted_debug!(NoteSeed, PayerRecord, OpenedNote, SentNote, OutputScanner);
 
 impl NoteSeed {
-    /// Returns the diversifier of the note's `refund_owner`, which is fresh for each output.
+    /// Returns the diversifier of the `refund_owner` of a note without a return address.
     pub fn derive_refund_diversifier(&self) -> Diversifier {
         Diversifier(*derive_secret("shardnote 1 refund diversifier", &[&self.0]))
     }
@@ -139,12 +158,60 @@ impl NoteSeed {
     }
 }
 
+impl SentNote {
+    /// Returns the diversifier of the note's `refund_owner`, which is fresh for each output.
+    pub fn derive_refund_diversifier(&self) -> Diversifier {
+        match &self.opened.return_key {
+            Some(key) => key.diversifier,
+            None => self.record.seed.derive_refund_diversifier(),
+        }
+    }
+}
+
 impl PayeePlaintext {
+    fn shard(&self) -> ShardId {
+        ShardId(self.shard_and_flag & !RETURN_ADDRESS_FLAG)
+    }
+
+    /// Rule RETURN-1: the result depends on everything that the payer chooses for this plaintext, so
+    /// no seed encrypts two plaintexts.
+    fn derive_return_diversifier(&self, owner: FieldElement) -> Diversifier {
+        let note = (self.rho, owner, self.value, self.shard());
+        let contents = Zeroizing::new(encode(&(note, self.diversifier, &self.memo)));
+        Diversifier(*derive_secret(
+            "shardnote 4 return diversifier",
+            &[&contents],
+        ))
+    }
+
+    /// Returns the output that pays `address`, and its opening.
+    fn encrypt_output(
+        &self,
+        address: &Address,
+        tag_signing_key: &TagSigningKey,
+    ) -> Result<(CompactOutput, OpenedNote), SmallOrderKey> {
+        let shared_secret = self.seed.derive_shared_secret(address);
+        if MontgomeryPoint(*shared_secret) == MontgomeryPoint([0; 32]) {
+            return Err(SmallOrderKey);
+        }
+        let opened = self.to_opened_note(address.owner);
+        let ephemeral_key = self.seed.multiply(address.diversifier.derive_base_point());
+        let commitment = opened.note.compute_commitment();
+        let cipher = derive_payee_cipher(shared_secret.as_slice(), &ephemeral_key);
+        let compact = CompactOutput {
+            commitment,
+            ephemeral_key,
+            tag: tag_signing_key.sign(&commitment),
+            payee_ciphertext: encrypt(&cipher, self),
+        };
+        Ok((compact, opened))
+    }
+
     fn to_opened_note(&self, owner: FieldElement) -> OpenedNote {
         OpenedNote {
             note: Note {
                 value: self.value,
-                shard: self.shard,
+                shard: self.shard(),
                 owner,
                 refund_owner: self.refund_owner,
                 rho: self.rho,
@@ -152,6 +219,10 @@ impl PayeePlaintext {
             },
             diversifier: self.diversifier,
             memo: self.memo.clone(),
+            return_key: (self.shard_and_flag & RETURN_ADDRESS_FLAG != 0).then(|| ReturnKey {
+                diversifier: self.derive_return_diversifier(owner),
+                transmission_key: self.seed.0,
+            }),
         }
     }
 
@@ -176,31 +247,16 @@ impl Output {
         tag_signing_key: &TagSigningKey,
     ) -> Result<(Self, SentNote), SmallOrderKey> {
         let PayerRecord { seed, address, .. } = &record;
-        let shared_secret = seed.derive_shared_secret(address);
-        if MontgomeryPoint(*shared_secret) == MontgomeryPoint([0; 32]) {
-            return Err(SmallOrderKey);
-        }
         let plaintext = PayeePlaintext {
             seed: seed.clone(),
             diversifier: address.diversifier,
             value,
-            shard: address.shard,
+            shard_and_flag: address.shard.0,
             refund_owner: payer.derive_owner(seed.derive_refund_diversifier()),
             rho,
             memo,
         };
-        let opened = plaintext.to_opened_note(address.owner);
-        let ephemeral_key = seed.multiply(address.diversifier.derive_base_point());
-        let commitment = opened.note.compute_commitment();
-        let compact = CompactOutput {
-            commitment,
-            ephemeral_key,
-            tag: tag_signing_key.sign(&commitment),
-            payee_ciphertext: encrypt(
-                &derive_payee_cipher(shared_secret.as_slice(), &ephemeral_key),
-                &plaintext,
-            ),
-        };
+        let (compact, opened) = plaintext.encrypt_output(address, tag_signing_key)?;
         let payer_ciphertext = encrypt(&derive_payer_cipher(payer, &compact), &record);
         Ok((
             Self {
@@ -211,14 +267,73 @@ impl Output {
         ))
     }
 
+    /// Rule RETURN-1: like [`Self::create`], but the note's seed is the transmission key of a
+    /// one-time address of `payer`. `record.seed` only salts the payer ciphertext.
+    pub fn create_with_return_address(
+        payer: &ViewingKey,
+        mut record: PayerRecord,
+        value: u64,
+        rho: FieldElement,
+        memo: Memo,
+        tag_signing_key: &TagSigningKey,
+    ) -> Result<(Self, SentNote), SmallOrderKey> {
+        let salt = derive_secret::<SALT_SIZE>("shardnote 4 payer salt", &[&record.seed.0]);
+        let address = &record.address;
+        let mut plaintext = PayeePlaintext {
+            seed: record.seed.clone(),
+            diversifier: address.diversifier,
+            value,
+            shard_and_flag: address.shard.0 | RETURN_ADDRESS_FLAG,
+            refund_owner: FieldElement::ZERO,
+            rho,
+            memo,
+        };
+        let return_diversifier = plaintext.derive_return_diversifier(address.owner);
+        record.seed = NoteSeed(payer.derive_transmission_key(return_diversifier));
+        plaintext.seed = record.seed.clone();
+        plaintext.refund_owner = payer.derive_owner(return_diversifier);
+        let (compact, opened) = plaintext.encrypt_output(address, tag_signing_key)?;
+        let salted_record = SaltedRecord {
+            return_diversifier,
+            address: address.clone(),
+            role: record.role,
+            payment_id: record.payment_id.clone(),
+            part_index: record.part_index,
+        };
+        let ciphertext: [u8; PAYER_CIPHERTEXT_SIZE - SALT_SIZE] = encrypt(
+            &derive_salted_cipher(payer, &compact, &salt),
+            &salted_record,
+        );
+        let payer_ciphertext = [&salt[..], &ciphertext].concat().try_into();
+        let output = Self {
+            compact,
+            payer_ciphertext: payer_ciphertext
+                .expect("the salt and the record fill the ciphertext"),
+        };
+        Ok((output, SentNote { opened, record }))
+    }
+
     /// Opens the output if `payer` created it. A failure costs no curve operation.
     pub fn open_as_payer(&self, payer: &ViewingKey) -> Option<SentNote> {
-        let record: PayerRecord = decrypt(
-            &derive_payer_cipher(payer, &self.compact),
-            &self.payer_ciphertext,
-        )?;
+        let cipher = derive_payer_cipher(payer, &self.compact);
+        let record: PayerRecord = decrypt(&cipher, &self.payer_ciphertext)
+            .or_else(|| self.decrypt_salted_record(payer))?;
         let opened = self.compact.open_with_seed(&record.address, &record.seed)?;
         Some(SentNote { opened, record })
+    }
+
+    fn decrypt_salted_record(&self, payer: &ViewingKey) -> Option<PayerRecord> {
+        let (salt, ciphertext) = self.payer_ciphertext.split_first_chunk()?;
+        let ciphertext: &[u8; PAYER_CIPHERTEXT_SIZE - SALT_SIZE] = ciphertext.try_into().ok()?;
+        let cipher = derive_salted_cipher(payer, &self.compact, salt);
+        let record: SaltedRecord = decrypt(&cipher, ciphertext)?;
+        Some(PayerRecord {
+            seed: NoteSeed(payer.derive_transmission_key(record.return_diversifier)),
+            address: record.address,
+            role: record.role,
+            payment_id: record.payment_id,
+            part_index: record.part_index,
+        })
     }
 }
 
@@ -280,7 +395,7 @@ impl CompactOutput {
         )?;
         if plaintext.seed != *seed
             || plaintext.diversifier != address.diversifier
-            || plaintext.shard != address.shard
+            || plaintext.shard() != address.shard
         {
             return None;
         }
@@ -337,6 +452,19 @@ fn derive_payer_cipher(payer: &ViewingKey, output: &CompactOutput) -> ChaCha20Po
             &output.commitment.to_bytes(),
             &output.ephemeral_key,
         ],
+    )
+}
+
+/// Two attempts of one payment can have the same `output` and different payment ids. The salt gives
+/// their records different keys.
+fn derive_salted_cipher(
+    payer: &ViewingKey,
+    output: &CompactOutput,
+    salt: &[u8; SALT_SIZE],
+) -> ChaCha20Poly1305 {
+    derive_cipher(
+        "shardnote 4 salted payer cipher",
+        &[&payer.outgoing_key, &output.commitment.to_bytes(), salt],
     )
 }
 

@@ -279,8 +279,12 @@ impl ViewingKey {
             shard,
             diversifier,
             owner: self.derive_owner(diversifier),
-            transmission_key: multiply_point(diversifier.derive_base_point(), &self.incoming_key),
+            transmission_key: self.derive_transmission_key(diversifier),
         }
+    }
+
+    pub(crate) fn derive_transmission_key(&self, diversifier: Diversifier) -> [u8; 32] {
+        multiply_point(diversifier.derive_base_point(), &self.incoming_key)
     }
 }
 

@@ -11,6 +11,7 @@ use crate::{
     chain::NetworkId,
     encryption::OutputRole,
     header::Header,
+    order_reference::OrderReference,
     tag::{LookupKey, TagSigningKey},
     text::Memo,
 };
@@ -55,6 +56,8 @@ pub struct PaymentUri {
     /// The tag key of a request of release 0.1.0, whose payee now scans. It is kept only so that
     /// the request keeps its encoding, and is ignored if `tag_key` is present.
     pub unsigned_tag_key: Option<TagKey>,
+    /// Present in a till's request. The payer appends it to the memo (rule TILL-7).
+    pub order_reference: Option<OrderReference>,
 }
 
 /// The last field of an encoded request. A payer refuses a variant that it does not know.
@@ -70,12 +73,13 @@ enum Tagging {
 #[derive(BorshSerialize, BorshDeserialize)]
 struct RequestExtension {
     tag_key: Option<TagKey>,
+    order_reference: Option<OrderReference>,
     ledger_expiry_ms: Option<u64>,
 }
 
 impl RequestExtension {
     fn is_required(&self) -> bool {
-        self.ledger_expiry_ms.is_some()
+        self.ledger_expiry_ms.is_some() || self.order_reference.is_some()
     }
 }
 
@@ -110,6 +114,7 @@ impl BorshSerialize for PaymentUri {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         let extension = RequestExtension {
             tag_key: self.tag_key,
+            order_reference: self.order_reference.clone(),
             ledger_expiry_ms: self.ledger_expiry_ms,
         };
         let tagging = match (self.tag_key, self.unsigned_tag_key) {
@@ -140,6 +145,7 @@ impl BorshDeserialize for PaymentUri {
             Tagging::Signed(key) => request.tag_key = Some(key),
             Tagging::Extended(extension) if extension.is_required() => {
                 request.tag_key = extension.tag_key;
+                request.order_reference = extension.order_reference;
                 request.ledger_expiry_ms = extension.ledger_expiry_ms;
             }
             // Rule ENC-2: a request has one encoding.
@@ -200,6 +206,7 @@ impl PaymentUri {
             ledger_expiry_ms: None,
             tag_key: None,
             unsigned_tag_key: None,
+            order_reference: None,
         }
     }
 
@@ -247,6 +254,7 @@ impl PaymentUri {
             tag_key: self.tag_key,
             expires_at_ms: self.expires_at_ms,
             ledger_expiry_ms: self.resolve_ledger_expiry_ms(),
+            order_reference: self.order_reference.clone(),
             is_invoice: self.kind == RequestKind::Invoice,
             ..PlannedOutput::new(self.address.clone(), value, OutputRole::Payment)
         }

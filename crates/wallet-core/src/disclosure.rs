@@ -122,7 +122,7 @@ impl Disclosure {
             to: Payee::Private(self.address.clone()).to_text(genesis.id(), false),
             lookup_key: output.recover_lookup_key(),
             amount: Amount(opened.note.value),
-            memo: opened.memo.to_string(),
+            memo: opened.memo.split_reference().0.to_string(),
             timestamp_ms: decision.batch.timestamp_ms,
             save_time_ms: decision.batch.save_time_ms(),
         })

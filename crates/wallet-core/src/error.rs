@@ -322,6 +322,19 @@ pub enum WalletError {
         "this copy of the wallet lacks the request, but has received payment_count={payment_count} payments for its id; recover it with the same terms to get its status"
     )]
     RequestTermsMissing { payment_count: usize },
+    #[error("the wallet has received no payment with this receipt number or order id")]
+    UnknownSale,
+    #[error("the order id has sale_count={sale_count} payments; select one by its receipt number")]
+    AmbiguousSale { sale_count: usize },
+    /// The message lacks the amount (rule PRIV-1), so a front end adds it.
+    #[error("the refunds of this sale would exceed what it has received")]
+    RefundExceedsSale { returnable: Amount },
+    #[error(
+        "the sale has no return address: its payer has declined to give one, or uses a release before 0.4.0"
+    )]
+    NoReturnAddress,
+    #[error("the return address has expired, day_count={day_count} days after the sale")]
+    ReturnAddressExpired { day_count: u64 },
     /// The message lacks the amount (rule PRIV-1), so a front end adds it.
     #[error(
         "this copy of the wallet lacks the request, and its id was paid at {}",
@@ -345,10 +358,18 @@ pub enum WalletError {
         "a till only issues invoices and reads their payments; anything else needs the shop's wallet"
     )]
     TillRestricted,
-    #[error(
-        "a till issues only one-time invoices that expire within max_day_count={max_day_count} days"
-    )]
+    #[error("a till's invoice must expire within max_day_count={max_day_count} days")]
     TillRequest { max_day_count: u64 },
+    #[error(
+        "a till that reads by tags cannot issue a standing request, because all its payers would share one tag key"
+    )]
+    TillNeedsScan,
+    #[error("the sale was already confirmed at {}", format_timestamp(*timestamp_ms))]
+    SaleAlreadyConfirmed { timestamp_ms: u64 },
+    #[error("the request with this id is cancelled")]
+    RequestCancelled,
+    #[error("the invoice has received a payment, so it cannot be cancelled")]
+    RequestAlreadyPaid,
     #[error("the shop has retired this till, so it issues no more invoices")]
     TillRetired,
     #[error("the wallet has no till with this name")]

@@ -8,6 +8,7 @@ use crate::{
     error::Result,
     orders::RequestFinder,
     payment::Payment,
+    receipt::ReceiptNumber,
     spreadsheet::{escape_text, format_csv},
     status::{Direction, PaymentKind, PaymentStatus},
     store::{HistoryQuery, Store},
@@ -34,11 +35,15 @@ pub struct HistoryEntry {
     /// A private address is abbreviated.
     pub to: Option<String>,
     pub memo: String,
-    /// The wallet's request that an incoming payment pays.
+    /// The request of the wallet, or of one of its tills, that an incoming payment pays.
     pub request_id: Option<String>,
     /// The name of the shop's till whose address the payment pays.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub till: Option<String>,
+    /// The number under which payer and payee list a saved or settled private payment.
+    pub receipt: Option<ReceiptNumber>,
+    /// The receipt number of the sale or purchase that this payment returns, in part or in full.
+    pub return_of: Option<ReceiptNumber>,
     pub height: Option<u64>,
     pub timestamp_ms: u64,
 }
@@ -48,10 +53,15 @@ shardnote_protocol::impl_redacted_debug!(HistoryEntry);
 impl HistoryEntry {
     /// Returns `timestamp_ms` in UTC, such as `2027-01-31 23:59:59`.
     pub fn format_time(&self) -> String {
-        let milliseconds = i64::try_from(self.timestamp_ms).unwrap_or(i64::MAX);
-        let time = jiff::Timestamp::from_millisecond(milliseconds).unwrap_or(jiff::Timestamp::MAX);
-        time.strftime("%F %T").to_string()
+        format_time(self.timestamp_ms)
     }
+}
+
+/// Returns `timestamp_ms` in UTC, such as `2027-01-31 23:59:59`.
+pub fn format_time(timestamp_ms: u64) -> String {
+    let milliseconds = i64::try_from(timestamp_ms).unwrap_or(i64::MAX);
+    let time = jiff::Timestamp::from_millisecond(milliseconds).unwrap_or(jiff::Timestamp::MAX);
+    time.strftime("%F %T").to_string()
 }
 
 pub(crate) fn list_history(store: &Store, query: HistoryQuery) -> Result<Vec<HistoryEntry>> {
@@ -74,11 +84,15 @@ pub(crate) fn build_entries(
         if request_id.is_none() {
             *request_id = finder.find_request_id(payment)?;
         }
+        if request_id.is_none() && payment.direction == Direction::Incoming {
+            *request_id = store.read_order_id(payment)?;
+        }
     }
-    let entries = entries
-        .into_iter()
-        .map(|(sequence, payment, request_id)| HistoryEntry {
+    let entries = entries.into_iter().map(|(sequence, payment, request_id)| {
+        Ok(HistoryEntry {
             sequence,
+            receipt: payment.receipt(),
+            return_of: store.find_returned_receipt(&payment)?,
             till: payment.address().and_then(find_till_name),
             id: payment.id.to_string(),
             part_index: payment.part_index,
@@ -97,8 +111,9 @@ pub(crate) fn build_entries(
             request_id: request_id.map(|id| id.to_string()),
             height: payment.height,
             timestamp_ms: payment.timestamp_ms,
-        });
-    Ok(entries.collect())
+        })
+    });
+    entries.collect()
 }
 
 /// Returns `entries` as CSV that is safe to open in a spreadsheet.
@@ -116,7 +131,12 @@ pub fn format_history_csv(entries: &[HistoryEntry]) -> Vec<u8> {
         "to",
         "memo",
         "till",
+        "receipt",
+        "return_of",
     ];
+    let format_receipt = |receipt: Option<ReceiptNumber>| {
+        receipt.map_or_else(String::new, |number| number.to_string())
+    };
     let rows = entries.iter().map(|entry| {
         [
             entry.format_time(),
@@ -131,6 +151,8 @@ pub fn format_history_csv(entries: &[HistoryEntry]) -> Vec<u8> {
             entry.to.clone().unwrap_or_default(),
             escape_text(&entry.memo),
             escape_text(entry.till.as_deref().unwrap_or_default()),
+            format_receipt(entry.receipt),
+            format_receipt(entry.return_of),
         ]
     });
     format_csv(header, rows)

@@ -15,6 +15,7 @@
 //! | `revision`, `payroll` | What a payroll writes to the ledger; pays its wages, each exactly once |
 //! | `lookup`, `cancel` | Reads the state of an id, and makes an unpaid one final |
 //! | `requests`, `orders`, `tills` | Invoices, and the keys of a shop's tills |
+//! | `receipt`, `sales` | Receipt numbers; reads sales, and refunds them |
 //! | `history`, `feed`, `disclosure` | Exports, cursors and proofs of payment |
 //! | `moves` | Moves the money and the used ids to another wallet |
 //! | `income` | Proofs of received payments, which their payer has confirmed |
@@ -45,9 +46,11 @@ pub mod payment;
 mod payroll;
 pub mod plan;
 pub mod platform;
+pub mod receipt;
 mod request_wait;
 mod requests;
 pub mod revision;
+mod sales;
 pub mod scan;
 pub mod setup;
 pub mod shard_choice;
@@ -70,7 +73,7 @@ pub mod types {
         error::{ERROR_CODES, ErrorCode, ErrorKind, GatewayFailure, GatewayFault, WalletError},
         feed::{HistoryEvent, HistoryFeed},
         fence::PollingGuard,
-        history::{HistoryEntry, format_history_csv},
+        history::{HistoryEntry, format_history_csv, format_time},
         income::{
             ConfirmedIncome, Income, IncomeProof, MAX_INCOME_PAYMENT_COUNT, MAX_INCOME_TEXT_LENGTH,
             PayerIdentity, PaymentConfirmation, VerifiedIncome,
@@ -82,8 +85,14 @@ pub mod types {
         payroll::{PayrollPlan, PayrollRevision, UnpaidWage, Wage, WageResult, format_payroll_csv},
         plan::{Operation, PaymentRequest, generate_payment_id},
         platform::Callback,
+        receipt::ReceiptNumber,
         requests::{RequestEntry, RequestTerms},
         revision::PlanDigest,
+        sales::{
+            Refund, RefundEntry, RefundStatus, RefundTerms, SaleEntry, SaleSelector, Sales,
+            SalesScope, SalesStatement, StatementRow, Totals, format_sales_csv,
+            format_statement_csv,
+        },
         spend::{
             ActivePayment, ConfirmedPayment, PaymentEvent, PaymentOptions, PaymentOutcome,
             PaymentReview, ProvenTransaction, Quote, Recovery, Sweeper, Transfer, TransferAmount,

@@ -28,7 +28,7 @@ pub(crate) fn set_expiries(
 ) -> Result<()> {
     let is_light_invoice = store.account.is_light() && request.kind == RequestKind::Invoice;
     let default_ms = match store.account.till_key {
-        Some(_) => Some(DEFAULT_TILL_LIFETIME_MS),
+        Some(_) => (request.kind == RequestKind::Invoice).then_some(DEFAULT_TILL_LIFETIME_MS),
         None => is_light_invoice.then_some(MAX_LIGHT_LIFETIME_MS),
     };
     let default = default_ms.map(|duration_ms| Lifetime::Relative { duration_ms });

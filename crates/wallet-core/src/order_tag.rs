@@ -14,6 +14,8 @@ use shardnote_protocol::{
     text::PaymentId,
 };
 
+use crate::receipt::ReceiptNumber;
+
 const ORDER_ID_PREFIX: &str = "invoice-";
 /// The number of bytes that the default id of an invoice has of the digests of its order and its address.
 const ORDER_DIGEST_LENGTH: usize = 7;
@@ -54,8 +56,12 @@ pub fn derive_invoice_payment_id(address: &Address) -> PaymentId {
 }
 
 /// Rule LOCK-7: returns the id whose locks a payment or a cancellation of `id` spends. That is the
-/// id of the order for an invoice's default id, and `id` itself for any other.
+/// id of the order for an invoice's default id, that of the sale for a refund (rule RETURN-3), and
+/// `id` itself for any other.
 pub(crate) fn find_lock_id(id: &PaymentId) -> PaymentId {
+    if let Some(receipt) = ReceiptNumber::from_refund_id(id) {
+        return receipt.to_lock_id();
+    }
     let digits = id.as_bytes().strip_prefix(ORDER_ID_PREFIX.as_bytes());
     let digits = digits.and_then(|digits| digits.split(|&byte| byte == 0).next());
     match digits.map(hex::decode) {

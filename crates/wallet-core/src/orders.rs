@@ -9,15 +9,19 @@ use shardnote_protocol::{
     address::Address,
     builder::PlannedOutput,
     encoding::encode,
-    keys::Diversifier,
+    encryption::OpenedNote,
+    keys::{Diversifier, ViewingKey},
     request::{PaymentUri, RequestKind},
     text::{Memo, PaymentId},
+    till::TillSecret,
 };
 
 use crate::{
     account::Account,
     error::Result,
-    order_tag::{OrderTag, compute_order_digest, get_order_tag, has_terms_marker},
+    order_tag::{
+        OrderTag, compute_order_digest, derive_id_diversifier, get_order_tag, has_terms_marker,
+    },
     payment::Payment,
     status::Direction,
     store::Store,
@@ -166,6 +170,54 @@ pub(crate) fn list_id_receipts(store: &Store, id: &PaymentId) -> Result<Vec<Paym
         })
     });
     Ok(payments)
+}
+
+/// Returns the payments to the requests `id` of the wallet and of all its tills.
+pub(crate) fn list_order_sales(store: &Store, id: &PaymentId) -> Result<Vec<Payment>> {
+    let mut sales = match store.read_request(id)? {
+        Some(request) => Receipts::read(store, id, &request)?.payments,
+        None => list_id_receipts(store, id)?,
+    };
+    for till in store.list_tills()? {
+        let tag = derive_order_tag(store, &derive_till_keys(store.account, till.index), id);
+        let payments = store.list_order_payments(tag, Direction::Incoming)?;
+        sales.extend(payments.into_iter().filter(|payment| {
+            payment.address().is_some_and(|address| {
+                address.owner == till.owner && get_order_tag(&address.diversifier) == tag
+            })
+        }));
+    }
+    Ok(sales)
+}
+
+/// Returns the keys from which the shop's till with `till_index` derives its addresses.
+fn derive_till_keys(shop: &Account, till_index: u32) -> ViewingKey {
+    let keys = TillSecret::derive(&shop.viewing_key, till_index).derive_local_keys();
+    keys.viewing_key().clone()
+}
+
+fn derive_order_tag(store: &Store, keys: &ViewingKey, id: &PaymentId) -> OrderTag {
+    let network_id = store.account.genesis.id();
+    get_order_tag(&derive_id_diversifier(
+        &keys.diversifier_key,
+        network_id,
+        id,
+    ))
+}
+
+/// Rule TILL-7: returns the id in the order reference of the incoming note `opened`, if it is that of
+/// the address.
+pub(crate) fn decrypt_order_id(store: &Store, opened: &OpenedNote) -> Result<Option<PaymentId>> {
+    let (account, (_, Some(reference))) = (store.account, opened.memo.split_reference()) else {
+        return Ok(None);
+    };
+    let till = (store.list_tills()?.into_iter()).find(|till| till.owner == opened.note.owner);
+    let keys = till.map_or_else(
+        || account.viewing_key.clone(),
+        |till| derive_till_keys(account, till.index),
+    );
+    let id = reference.decrypt(&keys, opened.diversifier);
+    Ok((derive_order_tag(store, &keys, &id) == get_order_tag(&opened.diversifier)).then_some(id))
 }
 
 /// Returns the wallet's live payments to the address of `invoice`, and those of its value to

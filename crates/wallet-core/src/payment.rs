@@ -265,7 +265,7 @@ impl Payment {
         Self {
             part_index: record.part_index,
             payee: Some(Payee::Private(record.address.clone())),
-            memo: sent.opened.memo.clone(),
+            memo: sent.opened.memo.split_reference().0,
             output: Some((output.commitment, lookup_key)),
             seed: Some(record.seed.clone()),
             ..Self::new(
@@ -287,7 +287,7 @@ impl Payment {
         let address = account.derive_address(opened.diversifier);
         Self {
             payee: Some(Payee::Private(address)),
-            memo: opened.memo.clone(),
+            memo: opened.memo.split_reference().0,
             output: Some((commitment, LookupKey::default())),
             ..Self::new(
                 id,

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use serde::Serialize;
 use shardnote_protocol::{
     amount::Amount,
+    order_reference::OrderReference,
     request::{PaymentUri, RequestKind, TAG_PERIOD_MS},
     text::{Memo, PaymentId},
 };
@@ -19,12 +20,16 @@ use crate::{
     lifetimes::{check_expiry_date, detect_stall, set_expiries},
     orders::{Receipts, list_id_receipts},
     payment::Payment,
+    receipt::ReceiptNumber,
     status::{Outcome, RequestStatus},
     store::{Finality, Lifetime, Store},
 };
 
 /// Rule TILL-5.
 const MAX_TILL_INVOICE_DAY_COUNT: u64 = 7;
+
+/// The number of requests that a listing reads at once.
+const REQUEST_BATCH_SIZE: usize = 100;
 
 /// What a payee asks for.
 #[derive(Clone, Debug)]
@@ -71,6 +76,10 @@ pub struct RequestEntry {
     /// The sum of the settled payments.
     pub received: Amount,
     pub payment_count: usize,
+    /// The receipt numbers of an invoice's payments. It is empty for a standing request.
+    pub receipts: Vec<ReceiptNumber>,
+    /// What the wallet has returned of an invoice's payments. `None` for a standing request, and in a till.
+    pub returned: Option<Amount>,
     /// Whether an earlier request has the same tag key, so that their holders can link the two.
     pub linkable: bool,
 }
@@ -96,8 +105,10 @@ pub(crate) fn build_entry(store: &Store, id: &PaymentId, uri: &PaymentUri) -> Re
     } = Receipts::read(store, id, uri)?;
     let received = sum_amounts(&payments);
     let is_standing = uri.kind == RequestKind::Standing;
+    let is_cancelled = store.is_request_cancelled(id)?;
     let status = if is_standing || payments.is_empty() {
         match store.has_expired(uri)? {
+            _ if is_cancelled => RequestStatus::Cancelled,
             true => RequestStatus::Expired,
             false => RequestStatus::Open,
         }
@@ -105,7 +116,7 @@ pub(crate) fn build_entry(store: &Store, id: &PaymentId, uri: &PaymentUri) -> Re
         match uri.amount {
             Some(amount) if received < amount => RequestStatus::Underpaid,
             Some(amount) if received > amount => RequestStatus::Overpaid,
-            _ if is_paid_late(store, uri, &payments)? => RequestStatus::PaidLate,
+            _ if is_cancelled || is_paid_late(store, uri, &payments)? => RequestStatus::PaidLate,
             _ => RequestStatus::Paid,
         }
     };
@@ -117,7 +128,15 @@ pub(crate) fn build_entry(store: &Store, id: &PaymentId, uri: &PaymentUri) -> Re
         _ => Outcome::Wait,
     };
     let lags = store.list_all_lagging_chains()?;
+    let sales = payments.iter().filter(|_| !is_standing);
+    let receipts: Vec<_> = sales.filter_map(Payment::receipt).collect();
+    let refund_totals = receipts
+        .iter()
+        .map(|&receipt| store.sum_sale_refunds(receipt));
+    let returned = Amount(refund_totals.sum::<Result<_>>()?);
     Ok(RequestEntry {
+        receipts,
+        returned: (!is_standing && store.account.till_key.is_none()).then_some(returned),
         outcome: (!is_standing).then_some(outcome),
         final_after_ms: store.estimate_final_timestamp_ms(uri)?,
         finality: store.read_finality(!is_standing && outcome != Outcome::Wait)?,
@@ -200,6 +219,9 @@ fn write_request(
         return Err(WalletError::ZeroAmount);
     }
     let amount = terms.amount.map(|amount| amount.0);
+    if store.is_request_cancelled(&terms.id)? {
+        return Err(WalletError::RequestCancelled);
+    }
     if let Some(mut stored) = store.read_request(&terms.id)? {
         if (stored.kind, stored.amount) != (terms.kind, amount)
             || stored.memo.clone().unwrap_or_default() != terms.memo.unwrap_or_default()
@@ -225,9 +247,17 @@ fn write_request(
     };
     set_expiries(store, &mut uri, terms.lifetime, is_stalled)?;
     if store.account.till_key.is_some() {
-        check_till_invoice(store, &uri)?;
+        check_till_request(store, &uri)?;
     }
     backend.issue_request(store, &terms.id, &mut uri)?;
+    if store.account.till_key.is_some() {
+        let (keys, memo) = (
+            &store.account.viewing_key,
+            uri.memo.clone().unwrap_or_default(),
+        );
+        uri.order_reference =
+            OrderReference::encrypt(keys, uri.address.diversifier, &terms.id, &memo);
+    }
     let receipts = Receipts::read(store, &terms.id, &uri)?;
     let old_address = receipts.find_old_address(store.account, &terms.id);
     if uri.kind == RequestKind::Invoice {
@@ -270,13 +300,16 @@ fn check_recovery(payments: &[Payment], is_recovery: bool) -> Result<()> {
 }
 
 /// Rule TILL-5.
-fn check_till_invoice(store: &Store, uri: &PaymentUri) -> Result<()> {
+fn check_till_request(store: &Store, uri: &PaymentUri) -> Result<()> {
     if store.is_retired()? {
         return Err(WalletError::TillRetired);
     }
     let max_expiry_ms =
         store.read_cursor()?.timestamp_ms() + MAX_TILL_INVOICE_DAY_COUNT * TAG_PERIOD_MS;
-    if uri.kind != RequestKind::Invoice || uri.expires_at_ms > Some(max_expiry_ms) {
+    if uri.kind == RequestKind::Standing && store.account.reads_by_tags() {
+        return Err(WalletError::TillNeedsScan);
+    }
+    if uri.kind == RequestKind::Invoice && uri.expires_at_ms > Some(max_expiry_ms) {
         return Err(WalletError::TillRequest {
             max_day_count: MAX_TILL_INVOICE_DAY_COUNT,
         });
@@ -304,4 +337,49 @@ pub(crate) fn list_requests(store: &Store) -> Result<Vec<RequestEntry>> {
         .iter()
         .map(|(id, uri)| build_entry(store, id, uri))
         .collect()
+}
+
+/// Returns the first `max_count` requests that have `status` and follow the request `after`, oldest first.
+pub(crate) fn list_request_page(
+    store: &Store,
+    status: Option<RequestStatus>,
+    mut after: Option<PaymentId>,
+    max_count: usize,
+) -> Result<Vec<RequestEntry>> {
+    if let Some(id) = &after {
+        store.read_request(id)?.ok_or(WalletError::UnknownRequest)?;
+    }
+    let mut entries = Vec::new();
+    while entries.len() < max_count {
+        let requests = store.list_requests_after(after.as_ref(), REQUEST_BATCH_SIZE)?;
+        for (id, uri) in &requests {
+            let entry = build_entry(store, id, uri)?;
+            entries.extend(
+                status
+                    .is_none_or(|status| status == entry.status)
+                    .then_some(entry),
+            );
+        }
+        let Some((last_id, _)) = requests.into_iter().next_back() else {
+            break;
+        };
+        after = Some(last_id);
+    }
+    entries.truncate(max_count);
+    Ok(entries)
+}
+
+/// Rule REQ-5: marks the invoice `id` as cancelled, unless it has received a payment.
+pub(crate) fn cancel_request(store: &Store, id: &PaymentId) -> Result<RequestEntry> {
+    let entry = read_request(store, id)?;
+    if entry.standing {
+        return Err(WalletError::from_invalid_argument(
+            "a standing request cannot be cancelled, because every copy of it stays payable",
+        ));
+    }
+    if entry.payment_count > 0 && !store.is_request_cancelled(id)? {
+        return Err(WalletError::RequestAlreadyPaid);
+    }
+    store.mark_request_cancelled(id)?;
+    read_request(store, id)
 }

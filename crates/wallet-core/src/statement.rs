@@ -3,6 +3,7 @@
 //! These entries are not in the feed, whose entries never change: the fees of a day grow until it ends.
 
 use crate::{
+    account::Account,
     error::Result,
     history::{HistoryEntry, list_history},
     status::{Direction, PaymentKind, PaymentStatus},
@@ -31,6 +32,8 @@ fn build_income(
         memo: String::new(),
         request_id: None,
         till: None,
+        receipt: None,
+        return_of: None,
         height: Some(height),
         timestamp_ms,
     }
@@ -47,8 +50,28 @@ fn compute_clear_change(entry: &HistoryEntry) -> i128 {
     }
 }
 
+fn get_opening_balance(account: &Account) -> u64 {
+    Cursor::from_genesis(&account.genesis, account.shard, account.clear_account).clear_balance
+}
+
+/// Returns the entries of [`list_statement`] that the history lacks.
+pub(crate) fn list_implicit_income(store: &Store) -> Result<Vec<HistoryEntry>> {
+    // Only a treasury's entries depend on its history.
+    let history = match store.account.is_treasury() {
+        true => list_history(store, HistoryQuery::default())?,
+        false => Vec::new(),
+    };
+    let mut entries = insert_implicit_income(store, history)?;
+    entries.retain(|entry| matches!(entry.kind, PaymentKind::Opening | PaymentKind::Fees));
+    Ok(entries)
+}
+
 /// Returns the history, oldest entry first, with an opening balance of the genesis and a treasury's fees.
 pub(crate) fn list_statement(store: &Store) -> Result<Vec<HistoryEntry>> {
+    insert_implicit_income(store, list_history(store, HistoryQuery::default())?)
+}
+
+fn insert_implicit_income(store: &Store, history: Vec<HistoryEntry>) -> Result<Vec<HistoryEntry>> {
     let account = store.account;
     let mut fee_entries = (store.list_fee_income()?.into_iter())
         .map(|fees| {
@@ -62,7 +85,7 @@ pub(crate) fn list_statement(store: &Store) -> Result<Vec<HistoryEntry>> {
         })
         .peekable();
     let mut entries = Vec::new();
-    for entry in list_history(store, HistoryQuery::default())? {
+    for entry in history {
         while let Some(fees) = fee_entries.next_if(|fees| fees.height < entry.height) {
             entries.push(fees);
         }
@@ -70,8 +93,7 @@ pub(crate) fn list_statement(store: &Store) -> Result<Vec<HistoryEntry>> {
     }
     entries.extend(fee_entries);
 
-    let opening_balance =
-        Cursor::from_genesis(&account.genesis, account.shard, account.clear_account).clear_balance;
+    let opening_balance = get_opening_balance(account);
     let mut initial_amounts = vec![("opening", PaymentKind::Opening, opening_balance)];
     if account.is_treasury() {
         // Before schema version 12, fees changed only the balance.

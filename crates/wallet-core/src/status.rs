@@ -18,6 +18,17 @@ macro_rules! define_named_enum {
             $($(#[$variant_doc])* #[serde(rename = $text)] $variant,)+
         }
 
+        impl std::str::FromStr for $name {
+            type Err = String;
+
+            fn from_str(text: &str) -> Result<Self, String> {
+                match text {
+                    $($text => Ok(Self::$variant),)+
+                    _ => Err(format!("expected one of {}", [$($text),+].join(", "))),
+                }
+            }
+        }
+
         impl fmt::Display for $name {
             fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
                 formatter.pad(match self { $(Self::$variant => $text,)+ })
@@ -86,8 +97,11 @@ define_named_enum! {
         Overpaid = "overpaid",
         /// It was open, and payers' wallets now refuse it. A payment in flight can still arrive.
         Expired = "expired",
-        /// An invoice that has received its amount so late that it may have been reported as unpaid.
+        /// An invoice that has received its amount after its cancellation, or so late that it may have been
+        /// reported as unpaid.
         PaidLate = "paid_late",
+        /// The payee has withdrawn the invoice. A payer who holds it can still pay it until it expires.
+        Cancelled = "cancelled",
     }
 }
 

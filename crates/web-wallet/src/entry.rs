@@ -2,10 +2,10 @@
 
 use serde::{Serialize, Serializer};
 use shardnote_light_wallet::PayerDirectory;
-use shardnote_protocol::amount::Amount;
+use shardnote_protocol::{amount::Amount, genesis::BlockTime};
 use shardnote_wallet_core::{
-    Direction, HistoryQuery, Payee, Payment, PaymentKind, PaymentStatus, error::Result,
-    store::Store,
+    Direction, HistoryQuery, Payee, Payment, PaymentKind, PaymentStatus, ReceiptNumber,
+    error::Result, store::Store,
 };
 
 use crate::{orders::Order, requests::PayerEntry};
@@ -46,6 +46,13 @@ pub struct Entry {
     pub is_sale: bool,
     /// Whether an earlier payment has paid that invoice.
     is_repeated: bool,
+    receipt: Option<ReceiptNumber>,
+    /// The receipt number of the sale or purchase that this payment refunds.
+    return_of: Option<ReceiptNumber>,
+    /// What the wallet has refunded of an incoming payment, if anything.
+    returned: Option<Amount>,
+    /// The rest of an incoming payment whose return address is valid, if any is left.
+    returnable: Option<Amount>,
     pub timestamp_ms: u64,
     is_disclosable: bool,
     error_code: Option<String>,
@@ -54,6 +61,7 @@ pub struct Entry {
 /// Converts the payments of one snapshot of the store.
 pub struct EntryReader<'a> {
     store: &'a Store<'a>,
+    block_time: BlockTime,
     pub payers: PayerDirectory<'a>,
 }
 
@@ -71,6 +79,7 @@ impl<'a> EntryReader<'a> {
     pub fn new(store: &'a Store<'a>) -> Result<Self> {
         Ok(Self {
             store,
+            block_time: store.read_cursor()?.block_time(),
             payers: PayerDirectory::read(store)?,
         })
     }
@@ -82,7 +91,9 @@ impl<'a> EntryReader<'a> {
             after_sequence,
             ..HistoryQuery::default()
         })? {
-            let address = (payment.address()).filter(|_| payment.direction == Direction::Incoming);
+            let entry = self.convert_payment(&payment)?;
+            let is_income = payment.direction == Direction::Incoming && entry.return_of.is_none();
+            let address = payment.address().filter(|_| is_income);
             let payer = address.and_then(|address| self.payers.find_payer(address));
             let invoice_payments = match address.filter(|_| payer.is_none()) {
                 Some(address) => self
@@ -99,14 +110,14 @@ impl<'a> EntryReader<'a> {
                 is_sale: !invoice_payments.is_empty(),
                 is_repeated: (invoice_payments.iter())
                     .any(|other| get_rank(other) < get_rank(&payment)),
-                ..self.convert_payment(payment)
+                ..entry
             });
         }
         entries.sort_by_cached_key(|entry| (entry.timestamp_ms, entry.id.clone(), entry.sequence));
         Ok(entries)
     }
 
-    pub fn convert_order(&self, order: Order) -> Entry {
+    pub fn convert_order(&self, order: Order) -> Result<Entry> {
         let payment = Payment {
             status: match order.error_code {
                 Some(_) => PaymentStatus::Failed,
@@ -123,18 +134,36 @@ impl<'a> EntryReader<'a> {
                 order.amount,
             )
         };
-        Entry {
+        Ok(Entry {
             error_code: order.error_code,
-            ..self.convert_payment(payment)
-        }
+            ..self.convert_payment(&payment)?
+        })
     }
 
-    fn convert_payment(&self, payment: Payment) -> Entry {
+    /// Returns what the wallet has refunded of `payment`, and what it can still refund.
+    fn read_refund_amounts(&self, payment: &Payment) -> Result<[u64; 2]> {
+        let (Direction::Incoming, Some(receipt)) = (payment.direction, payment.receipt()) else {
+            return Ok([0, 0]);
+        };
+        let returned = self.store.sum_sale_refunds(receipt)?;
+        let is_returnable = (self.store.read_return_request(payment)?)
+            .is_some_and(|request| !self.block_time.is_after(None, request.ledger_expiry_ms));
+        let rest = payment.amount.saturating_sub(returned);
+        Ok([returned, if is_returnable { rest } else { 0 }])
+    }
+
+    fn convert_payment(&self, payment: &Payment) -> Result<Entry> {
+        let [returned, returnable] = (self.read_refund_amounts(payment)?)
+            .map(|amount| (amount > 0).then_some(Amount(amount)));
         let (amount, memo) = match payment.direction {
             Direction::Internal => (0, String::new()),
             _ => (payment.amount, payment.memo.to_string()),
         };
-        Entry {
+        Ok(Entry {
+            receipt: payment.receipt(),
+            return_of: self.store.find_returned_receipt(payment)?,
+            returned,
+            returnable,
             id: payment.id.to_string(),
             part_index: payment.part_index,
             sequence: None,
@@ -143,9 +172,9 @@ impl<'a> EntryReader<'a> {
             amount: Amount(amount),
             fee: Amount(payment.fee),
             total: Amount(amount.saturating_add(payment.fee)),
-            change: SignedAmount(compute_change(&payment)),
+            change: SignedAmount(compute_change(payment)),
             memo,
-            payee: (payment.payee)
+            payee: (payment.payee.as_ref())
                 .map(|payee| payee.to_text(self.store.account.genesis.id(), true)),
             payer: None,
             is_sale: false,
@@ -155,6 +184,6 @@ impl<'a> EntryReader<'a> {
                 && payment.seed.is_some()
                 && payment.sealed_epoch.is_some(),
             error_code: None,
-        }
+        })
     }
 }

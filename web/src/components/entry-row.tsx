@@ -1,4 +1,12 @@
-import { formatAmount, formatChange, formatEntryType, formatPayer, formatTime, messages } from "../language";
+import {
+  formatAmount,
+  formatChange,
+  formatEntryType,
+  formatMemo,
+  formatPayer,
+  formatTime,
+  messages,
+} from "../language";
 import { formatRoute } from "../router";
 import type { Entry } from "../wallet/types";
 import { Icon } from "./icon";
@@ -9,7 +17,7 @@ export function formatEntryRoute({ sequence, id }: Entry): string {
 
 /** Shows what the entry adds to the balance, its fee included. */
 export function EntryRow({ entry }: { entry: Entry }) {
-  const { direction, status, payer, memo } = entry;
+  const [{ direction, status, payer }, memo] = [entry, formatMemo(entry)];
   const title =
     [payer && formatPayer(payer), !payer?.isOldWallet && memo].filter(Boolean).join(" · ") ||
     formatEntryType(entry);

@@ -4,7 +4,7 @@ import { useEffect } from "preact/hooks";
 import { networkTimeMs } from "../clock";
 import { ActionButton, AmountFields, Form, Loading, useLoad } from "../components/form";
 import { ConnectionNotice, RepeatedPaymentNotice } from "../components/notices";
-import { ResultBanner } from "../components/result";
+import { Details, ResultBanner } from "../components/result";
 import { Screen } from "../components/screen";
 import { RequestQrCode, ShareButton } from "../components/share";
 import { formatAmount, formatTime, messages, normalizeAmount } from "../language";
@@ -161,6 +161,9 @@ function WatchedInvoice({ invoice, overview }: { invoice: Invoice; overview: Ove
       <div class="stack" aria-live="polite">
         <InvoiceStatus invoice={invoice} />
       </div>
+      {invoice.receipts.length > 0 && (
+        <Details rows={[[messages.value.receipt, invoice.receipts.join(" ")]]} />
+      )}
       <SalesTotal overview={overview} />
       <ActionButton
         class="button primary bottom"

@@ -277,8 +277,9 @@ const api = {
   setVisible: (isVisible: boolean) => schedule?.setVisible(isVisible),
   watchInvoice: (id: string | undefined) => watch.selectInvoice(id),
   parsePayee: (text: string): PayeeTerms => wallet.parsePayee(text),
-  reviewPayment: (payee: string, amount: string, memo: string): Promise<Entry> =>
-    wallet.reviewPayment(payee, amount, memo),
+  reviewPayment: (payee: string, amount: string, memo: string, omitsReturnAddress: boolean): Promise<Entry> =>
+    wallet.reviewPayment(payee, amount, memo, omitsReturnAddress),
+  reviewRefund: (receipt: string, amount: string): Promise<Entry> => wallet.reviewRefund(receipt, amount),
   cancelReview: () => wallet.cancelReview(),
   dismissOrder: (id: string) => wallet.dismissOrder(id),
   createInvoice: (amount: string, memo: string, lifetimeSeconds: number): Promise<Invoice> =>

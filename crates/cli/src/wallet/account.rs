@@ -178,12 +178,12 @@ impl HistoryArguments {
             return Ok(build_report(&json, text, sync.failure.as_ref()));
         }
         let mut text = format!(
-            "{:<21}{:<10}{:<9}{:>14}{:>7}  {:<10}{:<34}memo\n",
-            "time (UTC)", "direction", "kind", "amount", "fee", "status", "id"
+            "{:<21}{:<10}{:<9}{:>14}{:>7}  {:<10}{:<34}{:<23}memo\n",
+            "time (UTC)", "direction", "kind", "amount", "fee", "status", "id", "receipt"
         );
         for entry in entries {
             text += &format!(
-                "{}  {:<10}{:<9}{:>14}{:>7}  {:<10}{:<32}  {}\n",
+                "{}  {:<10}{:<9}{:>14}{:>7}  {:<10}{:<32}  {:<23}{}\n",
                 entry.format_time(),
                 entry.direction,
                 entry.kind,
@@ -191,6 +191,9 @@ impl HistoryArguments {
                 entry.fee,
                 entry.status,
                 entry.id,
+                entry
+                    .receipt
+                    .map_or_else(String::new, |receipt| receipt.to_string()),
                 entry.memo
             );
         }

@@ -83,6 +83,7 @@ pub(super) async fn report_declined_payment(
     };
     let payment = PaymentResult {
         as_of: Some(lookup.finality.as_of),
+        receipt: lookup.parts.first().and_then(|part| part.receipt()),
         ..PaymentResult::new(&request.id, lookup.state)
     };
     let text = payment.format_text();

@@ -1,6 +1,6 @@
 //! What a user of the command line reads about the wallet's errors.
 
-use shardnote_wallet::{MoveState, WalletError};
+use shardnote_wallet::{MoveState, ReceiptNumber, WalletError};
 
 /// Returns what the user can do about `error`, in terms of the command's options.
 /// `has_allow_delay` tells whether the command has `--allow-delay`.
@@ -25,6 +25,11 @@ pub(super) fn get_advice(error: &WalletError, has_allow_delay: bool) -> Option<S
         TotalRequired { .. } => "pass the sum that is due, from a source other than this file, as --total; or confirm the file without --yes".into(),
         MissingAmount => "pass --amount or --all".into(),
         AmbiguousPart { .. } => "select one with --to, --line or --part".into(),
+        WaitTimeout { id, .. } | PaymentIncomplete { id, .. }
+            if ReceiptNumber::from_refund_id(id).is_some() =>
+        {
+            "do not return the money in another way: repeating the same command pays once".into()
+        }
         WaitTimeout { id, .. } | PaymentIncomplete { id, .. } => {
             format!(
                 "do not pay again under another id: `payment --id \"{id}\"` shows the status, and repeating the command with that --id pays once"
@@ -59,6 +64,12 @@ pub(super) fn get_advice(error: &WalletError, has_allow_delay: bool) -> Option<S
         WagePaidSeparately { .. } => {
             "if that payment replaced the wage, remove its row and pass --amend; if every unpaid wage is still owed, pass --repay-refunded".into()
         }
+        NoReturnAddress | ReturnAddressExpired { .. } => {
+            "ask the customer for a request, and pass it as --to".into()
+        }
+        TillNeedsScan => "issue it from the shop's wallet, or from a till that was added with `till add --scan`".into(),
+        RequestAlreadyPaid => "`refund --order` returns the money".into(),
+        RequestCancelled => "pass a new --id".into(),
         PaymentCancelled => "pass a new --id to pay all the same".into(),
         WalletMoved { state } => describe_move(state),
         InheritedId => "`history` in that wallet shows what is paid. Use another --id or invoice only for a new payment or sale, or for a payroll file with only the unpaid wages".into(),

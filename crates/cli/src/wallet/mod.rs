@@ -1,6 +1,7 @@
 //! `shardnote wallet`: arguments in, library calls, reports out. `docs/wallet.md` describes it.
 
 mod account;
+mod books;
 mod confirmation;
 mod disclosure;
 mod error_codes;
@@ -17,6 +18,7 @@ mod progress;
 mod recover;
 mod requests;
 mod results;
+mod sales;
 mod secrets;
 mod serve;
 mod setup;
@@ -108,6 +110,16 @@ enum Action {
     Request(requests::RequestArguments),
     /// Sync and list the requests with what each has received
     Requests(requests::ListArguments),
+    /// Withdraw an unpaid invoice; a payer who holds it can still pay it until it expires
+    CancelRequest(requests::CancelArguments),
+    /// Sync and list the sales, with the receipt number, till and order id of each
+    Sales(books::ScopeArguments),
+    /// Sync and print the totals by day and till, from the opening to the closing balance
+    Statement(books::ScopeArguments),
+    /// Sync and print one sale with its refunds, or confirm it for a cashier
+    Sale(sales::SaleArguments),
+    /// Return all or part of a sale to its payer, once, and never more than it received
+    Refund(sales::RefundArguments),
     /// Print each incoming payment as it arrives, until interrupted
     Watch,
     /// Merge small notes, so that later payments need one transaction
@@ -185,6 +197,23 @@ impl WalletCommand {
                         .report_requests(&open_wallet_or_till().await?)
                         .await
                 }
+                Action::CancelRequest(arguments) => {
+                    arguments
+                        .cancel_request(&open_wallet_or_till().await?)
+                        .await
+                }
+                Action::Sales(arguments) => {
+                    arguments.report_sales(&open_wallet_or_till().await?).await
+                }
+                Action::Statement(arguments) => {
+                    arguments
+                        .report_statement(&open_wallet_or_till().await?)
+                        .await
+                }
+                Action::Sale(arguments) => {
+                    arguments.report_sale(&open_wallet_or_till().await?).await
+                }
+                Action::Refund(arguments) => arguments.refund_sale(&open_wallet().await?).await,
                 Action::Watch => requests::watch_payments(&open_wallet_or_till().await?).await,
                 Action::Sweep(arguments) => arguments.sweep_notes(&open_wallet().await?).await,
                 Action::Disclose(arguments) => {
@@ -221,10 +250,17 @@ impl WalletCommand {
 
 impl Action {
     fn has_allow_delay(&self) -> bool {
-        use Action::{Move, Payroll, Send, SendClear, Shield, Sweep, Unshield};
+        use Action::{Move, Payroll, Refund, Send, SendClear, Shield, Sweep, Unshield};
         matches!(
             self,
-            Send(_) | Shield(_) | Unshield(_) | SendClear(_) | Payroll(_) | Sweep(_) | Move(_)
+            Send(_)
+                | Refund(_)
+                | Shield(_)
+                | Unshield(_)
+                | SendClear(_)
+                | Payroll(_)
+                | Sweep(_)
+                | Move(_)
         )
     }
 }

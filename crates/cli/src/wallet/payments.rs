@@ -54,6 +54,9 @@ pub(super) struct SendArguments {
     /// Print the amount and the fees, and ask before paying; the proof is made meanwhile
     #[arg(long = "confirm", conflicts_with = "is_dry_run")]
     needs_confirmation: bool,
+    /// Give the payee no one-time address for a refund
+    #[arg(long = "no-return-address")]
+    omits_return_address: bool,
     #[command(flatten)]
     common: WaitArguments,
 }
@@ -158,9 +161,12 @@ impl SendArguments {
             },
             memo: self.memo.unwrap_or_default(),
         };
-        let options = self
-            .common
-            .build_options(ProgressPrinter::default().to_callback());
+        let options = PaymentOptions {
+            omits_return_address: self.omits_return_address,
+            ..self
+                .common
+                .build_options(ProgressPrinter::default().to_callback())
+        };
         if self.needs_confirmation {
             let options = PaymentOptions {
                 is_id_implicit,
@@ -413,7 +419,7 @@ impl LookupArguments {
 }
 
 /// Returns the error code and the message of a status that fails a command.
-fn describe_failure(status: PaymentStatus) -> Option<(&'static str, &'static str)> {
+pub(super) fn describe_failure(status: PaymentStatus) -> Option<(&'static str, &'static str)> {
     match status {
         PaymentStatus::Refunded => Some((
             error_codes::PAYMENT_REFUNDED,

@@ -1,4 +1,4 @@
-//! `request`, `requests` and `watch`.
+//! `request`, `requests`, `cancel-request` and `watch`.
 
 use std::time::Duration;
 
@@ -23,7 +23,7 @@ use shardnote_wallet::{
 use tokio::sync::watch;
 
 use super::{
-    account::sync_or_read_stored_state,
+    account::{sync_or_read_stored_state, sync_wallet},
     messages,
     poller::{PollStatus, follow_chain},
     results::build_report,
@@ -67,6 +67,9 @@ pub(super) struct ListArguments {
     /// List only this request
     #[arg(long, value_name = "KEY")]
     id: Option<PaymentId>,
+    /// List only the requests with this status, such as `open`
+    #[arg(long, conflicts_with = "id")]
+    status: Option<RequestStatus>,
     /// State, permanently for this directory, that no order of a release before 0.3.0 will be issued
     /// again, so that its payments refuse no new invoice of their amount
     #[arg(long = "close-legacy")]
@@ -75,6 +78,13 @@ pub(super) struct ListArguments {
     /// of a wallet that has moved to this one
     #[arg(long = "close-inherited")]
     closes_inherited_orders: bool,
+}
+
+#[derive(Args)]
+pub(super) struct CancelArguments {
+    /// The id of the invoice
+    #[arg(long, value_name = "KEY")]
+    id: PaymentId,
 }
 
 pub(super) fn select_request_kind(is_standing: bool) -> RequestKind {
@@ -97,7 +107,7 @@ pub(super) fn select_lifetime(
 fn print_advice(entry: &RequestEntry) {
     if entry.status == RequestStatus::PaidLate {
         print_progress(
-            "Paid late: the order may have been reported as unpaid. Refund it if you took cash.",
+            "Paid late: the order was cancelled, or may have been reported as unpaid. Refund it unless you still owe the goods.",
         );
     }
     let advice = match (entry.outcome, entry.final_after_ms) {
@@ -211,7 +221,7 @@ impl ListArguments {
                 Ok(entry) => vec![entry],
                 Err(error) => return sync.report_lookup_error(error),
             },
-            None => wallet.list_requests().await?,
+            None => (wallet.list_request_page(self.status, None, usize::MAX)).await?,
         };
         json["requests"] = json!(entries);
         let mut text = format!(
@@ -234,6 +244,21 @@ impl ListArguments {
     }
 }
 
+impl CancelArguments {
+    pub async fn cancel_request(self, wallet: &Wallet) -> Result<Report> {
+        sync_wallet(wallet).await?;
+        let entry = wallet.cancel_request(self.id).await?;
+        match entry.outcome {
+            Some(Outcome::Wait) => print_progress(
+                "Note: a customer who holds the invoice can still pay it until it expires. It is then `paid_late`, and `refund` returns the money.",
+            ),
+            _ => print_advice(&entry),
+        }
+        let text = format!("Request {}: {}", entry.id, entry.status);
+        Ok(Report::new(json!(entry), text))
+    }
+}
+
 /// Runs until a signal, because polling that ended with a payment would reveal it (rule PRIV-3).
 pub(super) async fn watch_payments(wallet: &Wallet) -> Result<Report> {
     let mut query = HistoryQuery {
@@ -251,8 +276,10 @@ pub(super) async fn watch_payments(wallet: &Wallet) -> Result<Report> {
             for entry in wallet.list_history(query).await? {
                 let request = (entry.request_id.as_ref())
                     .map_or_else(String::new, |id| format!(" for request {id}"));
+                let receipt = (entry.receipt)
+                    .map_or_else(String::new, |number| format!("  receipt {number}"));
                 print_private_result(&format!(
-                    "{}  received {}{request}  memo {:?}",
+                    "{}  received {}{request}  memo {:?}{receipt}",
                     entry.format_time(),
                     entry.amount,
                     entry.memo

@@ -8,8 +8,8 @@ use shardnote_command::output::{Report, describe_error, print_progress};
 use shardnote_protocol::{amount::Amount, text::PaymentId};
 use shardnote_wallet::{
     Balance, Direction, ErrorKind, Finality, Outcome, Payment, PaymentOutcome, PaymentState,
-    PaymentStatus, PayrollPlan, PayrollRevision, PlanDigest, Quote, SyncState, UnpaidWage,
-    WageResult, Wallet, WalletError,
+    PaymentStatus, PayrollPlan, PayrollRevision, PlanDigest, Quote, ReceiptNumber, SyncState,
+    UnpaidWage, WageResult, Wallet, WalletError,
 };
 use utoipa::ToSchema;
 
@@ -70,6 +70,8 @@ pub(super) struct PaymentResult {
     pub is_final: bool,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub amount: Option<Amount>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub receipt: Option<ReceiptNumber>,
 }
 
 /// The answer to a lookup of a payment id.
@@ -98,6 +100,7 @@ pub(super) struct PartResult {
     pub to: Option<String>,
     pub amount: Amount,
     pub status: PaymentStatus,
+    pub receipt: Option<ReceiptNumber>,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -135,6 +138,9 @@ fn format_error_message(message: &str, cause: &WalletError) -> String {
     match cause {
         WalletError::RequestIdPaid { received, .. } => {
             format!("{message}, with received={received}")
+        }
+        WalletError::RefundExceedsSale { returnable } => {
+            format!("{message}; returnable={returnable} is left")
         }
         _ => message,
     }
@@ -290,6 +296,7 @@ impl PartResult {
                 .map(|payee| payee.to_text(wallet.genesis().id(), true)),
             amount: Amount(part.amount),
             status: part.status,
+            receipt: part.receipt(),
         }
     }
 
@@ -329,18 +336,22 @@ impl PaymentResult {
             as_of: None,
             is_final: status.is_final(),
             amount: None,
+            receipt: None,
         }
     }
 
     pub fn from_outcome(outcome: &PaymentOutcome) -> Self {
         Self {
             as_of: Some(outcome.finality.as_of),
+            receipt: outcome.receipt,
             ..Self::new(&outcome.id, PaymentState::Stored(outcome.status))
         }
     }
 
     pub fn format_text(&self) -> String {
-        format!("Payment {}: {}", self.id, self.status)
+        let receipt =
+            (self.receipt).map_or_else(String::new, |number| format!("\nReceipt {number}"));
+        format!("Payment {}: {}{receipt}", self.id, self.status)
     }
 }
 

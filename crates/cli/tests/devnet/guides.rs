@@ -1,10 +1,13 @@
 //! Runs the `sh` blocks of the users' guides, as they are written.
 
-use std::{env, fs, net::TcpListener, path::Path, process::Command};
+use std::{env, fs, path::Path, process::Command};
 
 use shardnote_devnet::WALLET_PASSPHRASE;
 
-use crate::support::{EXECUTABLE, TestDevnet, assert_error};
+use crate::{
+    shop_guide::check_shop_guide,
+    support::{EXECUTABLE, TestDevnet, assert_error},
+};
 
 /// Runs the blocks of `docs/FILE_NAME` in one shell, and returns its stdout.
 pub fn run_guide(devnet: &TestDevnet, file_name: &str, variables: &[(&str, &str)]) -> String {
@@ -56,26 +59,7 @@ fn employer_and_shop_guides_work() {
         2
     );
 
-    let port = TcpListener::bind("127.0.0.1:0")
-        .unwrap()
-        .local_addr()
-        .unwrap()
-        .port()
-        .to_string();
-    let stdout = run_guide(&devnet, "shop.md", &[("SUPPLIER", &bo), ("PORT", &port)]);
-    for id in ["order-17", "order-18"] {
-        let is_paid = |line: &str| line.split_whitespace().take(2).eq([id, "paid"]);
-        assert!(stdout.lines().any(is_paid), "{stdout}");
-    }
-    let history = devnet.run("wallet --dir till history");
-    assert_eq!(
-        history["payments"].as_array().unwrap().len(),
-        1,
-        "{history}"
-    );
-    assert_eq!(devnet.fetch_balance("shop"), "8.66");
-    assert_eq!(devnet.fetch_balance("bo"), "990.50");
-    assert!(read_file("sales.csv").contains(",order-17,"));
+    check_shop_guide(&devnet, &bo);
 }
 
 #[test]

@@ -20,6 +20,7 @@ mod recovery;
 mod roles;
 mod root_outage;
 mod setup;
+mod shop_guide;
 mod streams;
 mod support;
 mod tills;

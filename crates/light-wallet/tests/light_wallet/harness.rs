@@ -469,7 +469,7 @@ impl World {
         self.create_device(keys, method, Some(mnemonic)).await
     }
 
-    async fn create_device(
+    pub async fn create_device(
         self: &Arc<Self>,
         keys: KeySource,
         method: ReadMethod,

@@ -25,6 +25,7 @@ mod privacy;
 mod properties;
 mod receiving;
 mod records;
+mod refunds;
 mod revisions;
 mod spending;
 mod staleness;

@@ -7,7 +7,7 @@ use shardnote_protocol::{
     encryption::{OutputRole, OutputScanner},
     keys::ViewingKey,
 };
-use shardnote_wallet_core::{Direction, PaymentStatus};
+use shardnote_wallet_core::{Direction, PaymentStatus, SalesScope};
 
 use crate::{
     harness::{Device, HOME_SHARD, World},
@@ -120,6 +120,12 @@ impl Device {
             "a part is paid twice: {paid_counts:?}"
         );
         self.verify_failed_payments().await;
+        let statement = self.sales().build_statement(SalesScope::default()).await;
+        assert_eq!(
+            statement.unwrap().closing_balance,
+            Some(balance.private),
+            "the statement is wrong"
+        );
         balance.private.0
     }
 

@@ -10,7 +10,7 @@ use shardnote_protocol::{
     request::{PaymentUri, RequestKind},
     till::TillKey,
 };
-use shardnote_wallet_core::{Outcome, PaymentOptions, RequestTerms};
+use shardnote_wallet_core::{Outcome, PaymentOptions, RequestTerms, SaleSelector, SalesScope};
 
 use crate::harness::*;
 
@@ -166,4 +166,68 @@ async fn every_copy_of_the_shop_prints_the_key_with_which_a_till_was_added() {
     assert_eq!(repetition.unwrap().1, tag_key);
     let till = shop.import_till_key(&scan_key, ReadMethod::Query).await;
     assert_eq!(issue_invoice(&till, "tea", None).await.tag_key, None);
+}
+
+/// Rule TILL-7.
+#[tokio::test(start_paused = true)]
+async fn shop_sees_the_order_and_day_of_each_sale_and_no_forged_id() {
+    let (world, shop, key) = start_shop().await;
+    let till = shop.import_till_key(&key, ReadMethod::Query).await;
+    let first_invoice = issue_invoice(&till, "order-1", None).await;
+    world.pay_request(&first_invoice, PRICE).await;
+    world.skip_to_midnight(1, 3600);
+    world.wait_for_epochs(2).await;
+    let forged_invoice = PaymentUri {
+        order_reference: first_invoice.order_reference,
+        ..issue_invoice(&till, "order-2", None).await
+    };
+    world.pay_request(&forged_invoice, PRICE).await;
+    let invoice_with_full_memo = PaymentUri {
+        memo: "m".repeat(64).parse().ok(),
+        ..issue_invoice(&till, "order-3", None).await
+    };
+    world.pay_request(&invoice_with_full_memo, PRICE).await;
+
+    let office = shop.import_viewing_key().await;
+    office.sync().await.unwrap();
+    let scope = SalesScope {
+        till: "front".parse().ok(),
+        ..SalesScope::default()
+    };
+    let sales = office
+        .sales()
+        .list_sales(scope.clone(), None, 10)
+        .await
+        .unwrap();
+    let rows = sales
+        .iter()
+        .map(|sale| (sale.request_id.as_deref(), sale.memo.len()));
+    assert_eq!(
+        Vec::from_iter(rows),
+        [(Some("order-1"), 0), (None, 0), (None, 64)]
+    );
+    let sale = office
+        .sales()
+        .get_sale(SaleSelector::Order("order-3".parse().unwrap()))
+        .await;
+    assert_eq!(sale.unwrap().receipt, sales[2].receipt);
+    let rows = office.sales().build_statement(scope).await.unwrap().rows;
+    assert_eq!(
+        Vec::from_iter(rows.iter().map(|row| row.totals.sale_count)),
+        [1, 2]
+    );
+    let second_day = SalesScope {
+        first_date: rows[1].date.parse().ok(),
+        ..SalesScope::default()
+    };
+    let statement = office.sales().build_statement(second_day).await.unwrap();
+    assert_eq!(statement.opening_balance, Some(Amount(100 - FEE + PRICE)));
+    assert_eq!(statement.totals.sales, Amount(2 * PRICE));
+
+    let printed_code = RequestTerms {
+        kind: RequestKind::Standing,
+        ..build_terms("counter", None)
+    };
+    let refusal = till.create_request(printed_code).await.unwrap_err();
+    assert_eq!(refusal.code(), "till_needs_scan");
 }

@@ -399,7 +399,7 @@ impl Workload {
                     Payee::Member(member) => Some((member, sent.opened.diversifier)),
                     Payee::External(_) => None,
                 },
-                payer: (payer, sent.record.seed.derive_refund_diversifier()),
+                payer: (payer, sent.derive_refund_diversifier()),
                 purpose,
                 is_payment: sent.record.role == OutputRole::Payment && later_payments.is_empty(),
                 later_payments,

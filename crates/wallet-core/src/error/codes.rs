@@ -67,6 +67,8 @@ define_error_codes! {
         "The file may continue another payroll. Pass that payroll's id, or a new one.",
     Self::AmbiguousRecovery { .. } => Conflict "ambiguous_recovery"
         "A payment to an invoice of a release before 0.3.0 has the amount. Pass `--new-sale`, or run `requests --close-legacy`.",
+    Self::AmbiguousSale { .. } => InvalidInput "ambiguous_sale"
+        "The order has several payments. Select one with `--receipt`.",
     Self::AmountMismatch => InvalidInput "amount_mismatch"
         "The amount differs from that of the payment request.",
     Self::CancellationPending { .. } => Unavailable "cancellation_pending"
@@ -135,6 +137,8 @@ define_error_codes! {
         "The mnemonic could not be printed, so no wallet was created.",
     Self::MoveIncomplete => Conflict "move_incomplete"
         "This copy lacks the ids that an earlier wallet has paid. Repeat `move` in that wallet.",
+    Self::NoReturnAddress => Conflict "no_return_address"
+        "The payer of the sale gave no return address. Pass the customer's request as `--to`.",
     Self::NoUnpaidWage => NotFound "no_unpaid_wage"
         "The payroll has no such refunded wage.",
     Self::NotDisclosable { .. } => Conflict "not_disclosable"
@@ -163,10 +167,16 @@ define_error_codes! {
         "A payroll is running in this directory.",
     Self::Prover(_) => Internal "prover_failed"
         "The prover has failed.",
+    Self::RefundExceedsSale { .. } => Conflict "refund_exceeds_sale"
+        "The refunds of the sale would exceed its amount. Nothing was paid.",
     Self::RepeatedInvoice { .. } => InvalidInput "repeated_invoice"
         "Two rows pay one invoice.",
     Self::RepeatedWage { .. } => InvalidInput "repeated_wage"
         "Two rows have the same address, amount and memo.",
+    Self::RequestAlreadyPaid => Conflict "request_already_paid"
+        "The invoice has a payment, so it cannot be cancelled. Use `refund`.",
+    Self::RequestCancelled => Conflict "request_cancelled"
+        "The invoice is cancelled. A new sale needs a new id.",
     Self::RequestDatedAhead => InvalidInput "request_dated_ahead"
         "The payment request is too far ahead of the time of the wallet's shard.",
     Self::RequestExpired { .. } => InvalidInput "request_expired"
@@ -181,12 +191,18 @@ define_error_codes! {
         "Other copies of the wallet kept spending the inputs. Nothing was submitted.",
     Self::RestoreIncomplete => Unavailable "restore_incomplete"
         "The balance is unknown until a sync completes the restore.",
+    Self::ReturnAddressExpired { .. } => Conflict "return_address_expired"
+        "The sale is more than 90 days old. Pass the customer's request as `--to`.",
+    Self::SaleAlreadyConfirmed { .. } => Conflict "sale_already_confirmed"
+        "A cashier has already confirmed this sale in this directory. The message has the time.",
     Self::ShardNotUpgraded => Unavailable "shard_not_upgraded"
         "The wallet's shard has no block of the current version yet.",
     Self::Stale { .. } => Unavailable "stale"
         "The wallet cannot show that it has the newest block of its shard.",
+    Self::TillNeedsScan => InvalidInput "till_needs_scan"
+        "Only a till that was added with `--scan` issues a standing request.",
     Self::TillRequest { .. } => InvalidInput "till_request"
-        "A till's request must be an invoice, and expire sooner.",
+        "A till's invoice must expire sooner.",
     Self::TillRestricted => ViewOnly "till_restricted"
         "A till only issues invoices and reads their payments.",
     Self::TillRetired => Conflict "till_retired"
@@ -205,6 +221,8 @@ define_error_codes! {
         "The wallet has no outgoing payment with the id.",
     Self::UnknownRequest => NotFound "unknown_request"
         "The wallet has no request with the id.",
+    Self::UnknownSale => NotFound "unknown_sale"
+        "The wallet has received no payment with the receipt number or order id.",
     Self::UnknownTill => NotFound "unknown_till"
         "The wallet has no till with the name.",
     Self::UnsupportedSchema { .. } => Internal "unsupported_schema"

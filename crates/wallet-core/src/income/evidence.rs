@@ -76,7 +76,7 @@ pub(super) fn build_statement(
             payee_name: payee_name.clone(),
             address: disclosure.address.clone(),
             note: opened.note.clone(),
-            memo: opened.memo.clone(),
+            memo: opened.memo.split_reference().0,
             timestamp_ms: decision.batch.timestamp_ms,
             batch_path: BatchTree::new(commitments).get_path(index),
             leaf: decision.leaf(),

@@ -51,6 +51,7 @@ pub(crate) fn find_unidentified_receipt(
         if request_id.is_none()
             && invoice.amount.is_none_or(|amount| amount == payment.amount)
             && may_have_random_address(account, &payment)
+            && store.find_returned_receipt(&payment)?.is_none()
             && finder.find_request_id(&payment)?.is_none()
         {
             return Ok(Some(payment));

@@ -40,6 +40,7 @@ pub(super) async fn forward_money(
     let options = &PaymentOptions {
         wait_target: WaitTarget::Settled,
         is_id_implicit: false,
+        omits_return_address: true,
         ..options.clone()
     };
     let memo = Predecessor::from_account(&payer.context.account)

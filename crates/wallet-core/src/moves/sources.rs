@@ -38,7 +38,9 @@ pub(super) fn list_income_sources(store: &Store) -> Result<Vec<IncomeSource>> {
         }
     }
     for payment in store.list_payments()? {
-        if let (Direction::Incoming, Some(address)) = (payment.direction, payment.address()) {
+        if let (Direction::Incoming, Some(address)) = (payment.direction, payment.address())
+            && store.find_purchase(address.diversifier)?.is_none()
+        {
             payments.entry(address.clone()).or_default().push(payment);
         }
     }

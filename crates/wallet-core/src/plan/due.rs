@@ -16,6 +16,7 @@ use crate::{
     order_tag::compute_order_digest,
     orders::list_invoice_payments,
     payment::Payment,
+    receipt::ReceiptNumber,
     status::{Direction, PaymentKind, PaymentStatus},
     store::{ChainLag, Resource, Store},
 };
@@ -48,6 +49,13 @@ pub fn plan_request(
         if store.find_lock_holder(resource)?.is_some() {
             return Ok(Step::Wait);
         }
+    }
+    if let (Some(receipt), Operation::Private(outputs)) =
+        (ReceiptNumber::from_refund_id(&id), &operation)
+        && operation.moves_money()
+    {
+        let values = outputs.iter().map(|output| output.value);
+        store.check_refund_amount(receipt, values.fold(0, u64::saturating_add))?;
     }
     if !allow_delay {
         let outputs = match &operation {

@@ -207,6 +207,9 @@ impl BlockApplier<'_> {
         payment: Payment,
         sent: Option<(SentNote, MerklePath)>,
     ) -> Result<()> {
+        if let (Some((sent, _)), Some(batch)) = (&sent, self.header.batch_header()) {
+            self.store.record_purchase(sent, batch.save_time_ms())?;
+        }
         let batch_index = self.cursor.get_frontier(TreeKind::Local).leaf_count();
         let undecided = sent.map(|(sent, batch_path)| {
             UndecidedPayment::new(self.store.account.shard, batch_index, &sent, batch_path)
@@ -272,7 +275,7 @@ impl BlockApplier<'_> {
                         secret.derive_address(account.shard, opened.diversifier),
                     ));
                 }
-                self.store.write_save_time(commitment, save_time_ms)?;
+                (self.store).record_sale(commitment, &opened, leaf.source_shard, save_time_ms)?;
                 self.store
                     .insert_payment(&self.mark_saved(payment), None, None)?;
             }

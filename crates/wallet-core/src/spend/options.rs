@@ -66,6 +66,8 @@ pub struct PaymentOptions {
     pub wait_target: WaitTarget,
     /// Pays even if a chain is behind (rule WALLET-3).
     pub allow_delay: bool,
+    /// A transfer gives its payee no return address (rule RETURN-1).
+    pub omits_return_address: bool,
     /// A payroll pays its refunded wages again even if later payments may have replaced them.
     pub repay_refunded: bool,
     /// A payroll's file replaces this revision, if that is the newest one (rule LOCK-6).

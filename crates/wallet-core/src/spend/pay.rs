@@ -21,6 +21,7 @@ use crate::{
     legacy::payment_ids::find_last_transfer,
     payment::Payment,
     plan::{PaymentRequest, check_parts},
+    receipt::ReceiptNumber,
     status::{Outcome, PaymentKind, PaymentState, PaymentStatus},
     storage::Lease,
     store::{Finality, Store},
@@ -31,6 +32,8 @@ use crate::{
 pub struct PaymentOutcome {
     pub id: PaymentId,
     pub status: PaymentStatus,
+    /// `None` unless the payment has one private payee, and is saved or settled.
+    pub receipt: Option<ReceiptNumber>,
     pub finality: Finality,
 }
 
@@ -222,6 +225,10 @@ async fn make_payment<'a>(
             return Ok(PaymentOutcome {
                 id,
                 status,
+                receipt: match &parts[..] {
+                    [part] => part.receipt(),
+                    _ => None,
+                },
                 finality,
             });
         }

@@ -20,6 +20,7 @@ use crate::{
         plan_payment_output,
         selection::{compute_max_total, count_required_sweeps},
     },
+    receipt::ReceiptNumber,
     store::check_unexpired,
 };
 
@@ -80,7 +81,9 @@ pub(crate) async fn prepare_transfer(
             compute_max_amount(payer, &id, &operation, options).await?
         }
     };
-    let output = plan_payment_output(&payee, amount, &memo)?;
+    let mut output = plan_payment_output(&payee, amount, &memo)?;
+    output.has_return_address =
+        !options.omits_return_address && ReceiptNumber::from_refund_id(&id).is_none();
     let request = PaymentRequest {
         id: id.clone(),
         operation: Operation::Private(vec![output.clone()]),

@@ -1,5 +1,6 @@
 //! The wallet's tables. `schema.sql` and its migrations describe them.
 
+mod books;
 mod calls;
 mod configurations;
 mod cursor;
@@ -20,10 +21,12 @@ mod payroll_registrations;
 mod payroll_revisions;
 mod payroll_state;
 mod predecessors;
+mod purchases;
 mod refunds;
 mod requests;
 mod rescan;
 mod reservations;
+mod sales;
 mod schema;
 pub mod sql;
 mod successor;
@@ -31,6 +34,15 @@ mod tags;
 mod tills;
 mod wages;
 
+pub(crate) use self::{
+    books::{BookTotal, Category},
+    payroll_files::FileDigests,
+    payroll_registrations::{derive_registration_id, format_payroll_id},
+    payroll_state::{PayrollHistory, PayrollVersion},
+    predecessors::Predecessor,
+    successor::Successor,
+    wages::match_wages,
+};
 pub use self::{
     cursor::{Cursor, ShardStatuses, SyncedBlock},
     deferred::CheckpointDigest,
@@ -40,6 +52,7 @@ pub use self::{
     lanes::Lanes,
     notes::{NoteOpening, OwnedNote},
     payments::{HistoryQuery, UndecidedPayment},
+    purchases::Purchase,
     requests::Lifetime,
     reservations::{Reservation, ReservationTerms, Resource},
     schema::{Identity, create_database, has_wallet, insert_wallet, migrate_schema, open_database},
@@ -47,14 +60,6 @@ pub use self::{
     tags::check_unexpired,
     tills::{Addition, Retirement, Till},
     wages::{Attempt, PartSelector},
-};
-pub(crate) use self::{
-    payroll_files::FileDigests,
-    payroll_registrations::{derive_registration_id, format_payroll_id},
-    payroll_state::{PayrollHistory, PayrollVersion},
-    predecessors::Predecessor,
-    successor::Successor,
-    wages::match_wages,
 };
 use crate::{
     account::Account,

@@ -58,7 +58,7 @@ impl UndecidedPayment {
     ) -> Self {
         let refund_note = (sent.opened.note.shard != home_shard).then(|| NoteOpening {
             note: sent.opened.note.clone(),
-            diversifier: sent.record.seed.derive_refund_diversifier(),
+            diversifier: sent.derive_refund_diversifier(),
             batch_path,
         });
         Self {
@@ -90,8 +90,8 @@ impl Store<'_> {
             "DELETE FROM payments WHERE id = ?1 AND part_index = ?2 AND +status = 'failed'",
             &[&id, &payment.part_index],
         )?;
-        self.sql.execute_statement(
-            "INSERT INTO payments VALUES (?1, ?2, ?3, ?4, ?5, ?6, ?7, ?8, ?9)",
+        let sequence = self.sql.query_first_row(
+            "INSERT INTO payments VALUES (?1, ?2, ?3, ?4, ?5, ?6, ?7, ?8, ?9) RETURNING sequence",
             &[
                 &self.take_rescanned_payment(payment)?,
                 &id,
@@ -105,8 +105,9 @@ impl Store<'_> {
                     .map(Blob),
                 &payment.address().map(Blob),
             ],
+            |row| row.get(0),
         )?;
-        Ok(())
+        self.update_books(sequence.expect("an insertion returns its row"), payment)
     }
 
     pub fn list_payments(&self) -> Result<Vec<Payment>> {
@@ -338,6 +339,6 @@ impl Store<'_> {
              WHERE sequence = ?1",
             &[&sequence, &payment.status.to_string(), &Blob(payment)],
         )?;
-        Ok(())
+        self.update_books(sequence, payment)
     }
 }

@@ -65,6 +65,14 @@ impl Store<'_> {
         )
     }
 
+    pub fn find_request_id(&self, address: &Address) -> Result<Option<PaymentId>> {
+        self.sql.query_first_row(
+            "SELECT id FROM requests WHERE address = ?1",
+            &[&Blob(address)],
+            |row| row.get_blob(0),
+        )
+    }
+
     /// Replaces the address of the request `id` by that of `uri`.
     pub fn update_request(&self, id: &PaymentId, uri: &PaymentUri) -> Result<()> {
         self.sql.execute_statement(
@@ -75,6 +83,33 @@ impl Store<'_> {
 
     pub fn list_requests(&self) -> Result<Vec<(PaymentId, PaymentUri)>> {
         self.select_requests("TRUE", &[])
+    }
+
+    /// Returns the first `max_count` requests that were stored after the request `after`.
+    pub fn list_requests_after(
+        &self,
+        after: Option<&PaymentId>,
+        max_count: usize,
+    ) -> Result<Vec<(PaymentId, PaymentUri)>> {
+        self.sql.query_rows(
+            "SELECT id, uri FROM requests
+             WHERE sequence > IFNULL((SELECT sequence FROM requests WHERE id = ?1), 0)
+             ORDER BY sequence LIMIT ?2",
+            &[&after.map(Blob), &max_count],
+            |row| Ok((row.get_blob(0)?, row.get_blob(1)?)),
+        )
+    }
+
+    pub fn is_request_cancelled(&self, id: &PaymentId) -> Result<bool> {
+        (self.sql).has_row(
+            "SELECT 1 FROM cancelled_requests WHERE id = ?1",
+            &[&Blob(id)],
+        )
+    }
+
+    pub fn mark_request_cancelled(&self, id: &PaymentId) -> Result<()> {
+        let sql = "INSERT OR IGNORE INTO cancelled_requests VALUES (?1)";
+        self.sql.execute_statement(sql, &[&Blob(id)])
     }
 
     /// Returns the requests whose order tag has the first 4 bytes of `tag`.

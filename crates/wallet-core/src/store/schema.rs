@@ -7,6 +7,7 @@ use shardnote_protocol::{
 
 use super::{
     Cursor, Store,
+    books::fill_book_entries,
     configurations::{read_configurations, save_configurations},
     key_changes::{read_key_changes, write_key_changes},
     legacy_payrolls::fill_payroll_plans,
@@ -62,6 +63,8 @@ const MIGRATIONS: &[Migration] = &[
         sql.run_script(include_str!("schema_credits.sql"))?;
         sql.run_script(include_str!("schema_revisions.sql"))?;
         sql.run_script(include_str!("schema_payers.sql"))?;
+        sql.run_script(include_str!("schema_sales.sql"))?;
+        fill_book_entries(sql)?;
         Ok(())
     },
 ];

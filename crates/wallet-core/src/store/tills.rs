@@ -10,7 +10,7 @@ use shardnote_protocol::{
 };
 
 use super::{Store, sql::Blob};
-use crate::error::Result;
+use crate::{error::Result, storage::SqlTransaction};
 
 /// What the ledger has established about one till. It holds no key.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -53,13 +53,16 @@ pub struct Retirement {
     pub scan_end_ms: u64,
 }
 
+pub(super) fn read_tills(sql: &dyn SqlTransaction) -> Result<Vec<Till>> {
+    sql.query_rows("SELECT till FROM tills ORDER BY till_index", &[], |row| {
+        row.get_blob(0)
+    })
+}
+
 impl Store<'_> {
     /// Returns the shop's tills by index.
     pub fn list_tills(&self) -> Result<Vec<Till>> {
-        self.sql
-            .query_rows("SELECT till FROM tills ORDER BY till_index", &[], |row| {
-                row.get_blob(0)
-            })
+        read_tills(self.sql)
     }
 
     pub fn write_till(&self, till: &Till) -> Result<()> {

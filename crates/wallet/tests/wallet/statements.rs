@@ -2,7 +2,7 @@
 
 use rand::{SeedableRng, rngs::StdRng};
 use shardnote_protocol::keys::{Mnemonic, SpendingKey};
-use shardnote_wallet::{Direction, Operation, PaymentRequest, Wallet};
+use shardnote_wallet::{Direction, Operation, PaymentRequest, SalesScope, Wallet};
 
 use crate::harness::*;
 
@@ -22,6 +22,9 @@ async fn check_statement(wallet: &Wallet) -> Vec<String> {
         sum_amounts(Direction::Incoming) - sum_amounts(Direction::Outgoing) - fees,
         balance.private.0 + balance.clear.0
     );
+    let statement = wallet.sales().build_statement(SalesScope::default()).await;
+    let closing_balance = statement.unwrap().closing_balance.unwrap();
+    assert_eq!(closing_balance.0, balance.private.0 + balance.clear.0);
     let incomes = entries
         .iter()
         .filter(|entry| entry.direction == Direction::Incoming);

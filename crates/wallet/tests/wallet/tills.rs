@@ -182,19 +182,13 @@ async fn retired_till_issues_nothing_and_its_last_invoice_still_pays() {
     pay_and_settle(&shop, &build_request("wage", customer.address(), 300)).await;
     let key = add_till(&shop, "front").await;
     let till = import_till(&harness, "till", &key).await;
-    let standing = RequestTerms {
-        kind: RequestKind::Standing,
-        ..build_terms("tips")
-    };
     let too_long = RequestTerms {
         lifetime: Some(Lifetime::Relative {
             duration_ms: 7 * TAG_PERIOD_MS + 1,
         }),
         ..build_terms("long")
     };
-    for terms in [standing, too_long] {
-        assert_error_code(till.create_request(terms).await, "till_request");
-    }
+    assert_error_code(till.create_request(too_long).await, "till_request");
     let invoice = issue_invoice(&till, build_terms("last")).await;
     assert_error_code(
         shop.tills()

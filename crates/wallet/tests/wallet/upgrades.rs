@@ -2,7 +2,7 @@
 
 use std::{process::Command, sync::Arc};
 
-use shardnote_wallet::{DirectoryStorage, Wallet, WalletOptions};
+use shardnote_wallet::{DirectoryStorage, SalesScope, Wallet, WalletOptions};
 use shardnote_wallet_core::{context::Context, setup::UnlockedWallet};
 use tempfile::TempDir;
 
@@ -72,4 +72,13 @@ async fn feed_lists_the_refunds_of_an_earlier_release_after_its_entries() {
         .into_iter()
         .map(|(_, event)| (event.entry.id, event.is_refund));
     assert!(!refunded_ids.is_empty() && events.eq(refunded_ids));
+}
+
+#[tokio::test]
+async fn statement_of_a_migrated_history_ends_with_the_balance() {
+    let (_root, wallet, _) = open_employer().await;
+    let statement = wallet.sales().build_statement(SalesScope::default()).await;
+    let (statement, balance) = (statement.unwrap(), wallet.get_balance().await.unwrap());
+    assert!(statement.totals.payments.0 > 0);
+    assert_eq!(statement.closing_balance, Some(balance.private));
 }

@@ -2,11 +2,13 @@
 
 mod approvals;
 mod balance;
+mod books;
 mod health;
 mod history;
 mod payments;
 mod payrolls;
 mod requests;
+mod sales;
 mod tokens;
 mod webhooks;
 
@@ -15,11 +17,13 @@ use super::router::Api;
 pub(super) fn add_routes(api: &mut Api) {
     approvals::add_routes(api);
     balance::add_routes(api);
+    books::add_routes(api);
     health::add_routes(api);
     history::add_routes(api);
     payments::add_routes(api);
     payrolls::add_routes(api);
     requests::add_routes(api);
+    sales::add_routes(api);
     tokens::add_routes(api);
     webhooks::add_routes(api);
 }

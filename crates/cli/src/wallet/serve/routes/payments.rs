@@ -4,7 +4,8 @@ use axum::extract::State;
 use serde::Deserialize;
 use shardnote_protocol::{amount::Amount, request::RequestKind, text::PaymentId};
 use shardnote_wallet::{
-    Outcome, PaymentOptions, PaymentState, SyncState, Transfer, TransferAmount, Wallet, WalletError,
+    Outcome, PaymentOptions, PaymentRequest, PaymentState, SyncState, Transfer, TransferAmount,
+    Wallet, WalletError,
 };
 use utoipa::ToSchema;
 use utoipa_axum::routes;
@@ -32,6 +33,9 @@ struct NewPayment {
     all: bool,
     /// At most 64 bytes of UTF-8.
     memo: Option<String>,
+    /// Gives the payee no one-time address for a refund.
+    #[serde(default)]
+    no_return_address: bool,
 }
 
 pub(super) fn add_routes(api: &mut Api) {
@@ -47,6 +51,44 @@ async fn find_state(wallet: &Wallet, id: &PaymentId) -> Result<Option<PaymentSta
         Err(WalletError::UnknownPayment) => Ok(None),
         Err(error) => Err(error),
     }
+}
+
+/// Fails unless `spender` may make `request`, which pays only `payee`.
+pub(super) async fn authorize_transfer(
+    wallet: &Wallet,
+    spender: Spender,
+    request: &PaymentRequest,
+    payee: SpendingPayee,
+    is_whole_balance: bool,
+    options: &PaymentOptions,
+) -> Result<(), HttpError> {
+    let (amount, mut live_state) = (payee.amount, None);
+    let describe_spending = async {
+        let (state, fee) = (find_state(wallet, &request.id).await?, wallet.genesis().fee);
+        let is_final = state.is_some_and(PaymentState::is_final);
+        live_state =
+            state.filter(|state| matches!(state, PaymentState::Stored(status) if status.is_live()));
+        // A payment that lacks funds fails here, and uses none of the limit. A quote syncs and waits.
+        if !is_final
+            && live_state.is_none()
+            && wallet.get_balance().await?.private.0 < amount.0.saturating_add(fee.0)
+        {
+            wallet.quote_request(request, amount, options).await?;
+        }
+        Ok(Spending {
+            id: request.id.clone(),
+            due_amount: if is_final { Amount(0) } else { amount },
+            fees: if is_final { Amount(0) } else { fee },
+            is_whole_balance,
+            payees: vec![payee],
+        })
+    };
+    if let Err(error) = spender.authorize_spending(describe_spending).await {
+        return Err(
+            error.with_payment(live_state.map(|state| PaymentResult::new(&request.id, state)))
+        );
+    }
+    Ok(())
 }
 
 /// Pays one payee and waits
@@ -70,7 +112,11 @@ async fn create_payment(
     Query(query): Query<WaitQuery>,
     Json(body): Json<NewPayment>,
 ) -> Reply<PaymentResult> {
-    let (wallet, options) = (&service.wallet, query.build_options());
+    let wallet = &service.wallet;
+    let options = PaymentOptions {
+        omits_return_address: body.no_return_address,
+        ..query.build_options()
+    };
     let payee = service.parse_payee(&body.to, "to")?;
     let id = match (key, payee.kind) {
         (Some(IdempotencyKey(id)), _) => id,
@@ -92,36 +138,9 @@ async fn create_payment(
         memo: parse_memo(body.memo.clone(), "memo")?.unwrap_or_default(),
     };
     let (request, amount) = wallet.prepare_transfer(transfer, &options).await?;
-    let mut live_state = None;
-    let describe_spending = async {
-        let (state, fee) = (find_state(wallet, &request.id).await?, wallet.genesis().fee);
-        let is_final = state.is_some_and(PaymentState::is_final);
-        live_state =
-            state.filter(|state| matches!(state, PaymentState::Stored(status) if status.is_live()));
-        // A payment that lacks funds fails here, and uses none of the limit. A quote syncs and waits.
-        if !is_final
-            && live_state.is_none()
-            && wallet.get_balance().await?.private.0 < amount.0.saturating_add(fee.0)
-        {
-            wallet.quote_request(&request, amount, &options).await?;
-        }
-        Ok(Spending {
-            id: request.id.clone(),
-            due_amount: if is_final { Amount(0) } else { amount },
-            fees: if is_final { Amount(0) } else { fee },
-            is_whole_balance: body.all,
-            payees: vec![SpendingPayee {
-                to,
-                amount,
-                memo: body.memo.unwrap_or_default(),
-            }],
-        })
-    };
-    if let Err(error) = spender.authorize_spending(describe_spending).await {
-        return Err(
-            error.with_payment(live_state.map(|state| PaymentResult::new(&request.id, state)))
-        );
-    }
+    let memo = body.memo.unwrap_or_default();
+    let payee = SpendingPayee { to, amount, memo };
+    authorize_transfer(wallet, spender, &request, payee, body.all, &options).await?;
     let result = match wallet.pay(&request, &options).await {
         Ok(outcome) => PaymentResult::from_outcome(&outcome),
         Err(WalletError::WaitTimeout { status, .. }) => PaymentResult {

@@ -1,0 +1,210 @@
+//! The lists of requests and sales, the cancellation of an invoice, and the statement.
+
+use std::str::FromStr;
+
+use axum::extract::State;
+use serde::{Deserialize, Serialize};
+use shardnote_wallet::{RequestEntry, SaleEntry, SalesScope, SalesStatement};
+use utoipa::{IntoParams, ToSchema};
+use utoipa_axum::routes;
+
+use crate::wallet::{
+    books::parse_time_zone,
+    serve::{
+        error::HttpError,
+        extract::{Json, Path, Query, Reply, parse_id},
+        router::Api,
+        service::Service,
+        tokens::Scope,
+    },
+};
+
+const PAGE_SIZE: usize = 1000;
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+struct RequestQuery {
+    /// Selects the requests with this status, such as `open`.
+    status: Option<String>,
+    /// The `next` of the previous page.
+    after: Option<String>,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+struct ScopeQuery {
+    /// The first day, as YYYY-MM-DD.
+    from: Option<String>,
+    /// The last day, which is included.
+    to: Option<String>,
+    /// Such as `Europe/Berlin`, or `%2B08:00` for +08:00. The default is UTC.
+    time_zone: Option<String>,
+    /// The name of one till.
+    till: Option<String>,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+struct SaleQuery {
+    /// The first day, as YYYY-MM-DD.
+    from: Option<String>,
+    /// The last day, which is included.
+    to: Option<String>,
+    /// Such as `Europe/Berlin`, or `%2B08:00` for +08:00. The default is UTC.
+    time_zone: Option<String>,
+    /// The name of one till.
+    till: Option<String>,
+    /// The `next` of the previous page.
+    after: Option<String>,
+}
+
+/// How new a result is.
+#[derive(Serialize, ToSchema)]
+struct Coverage {
+    /// The result includes the home shard's blocks up to this height.
+    as_of: u64,
+    /// Whether newer blocks may exist.
+    stale: bool,
+}
+
+#[derive(Serialize, ToSchema)]
+struct RequestPage {
+    requests: Vec<RequestEntry>,
+    /// Null on the last page.
+    next: Option<String>,
+}
+
+#[derive(Serialize, ToSchema)]
+struct SalePage {
+    sales: Vec<SaleEntry>,
+    /// Null on the last page.
+    next: Option<String>,
+    #[serde(flatten)]
+    coverage: Coverage,
+}
+
+#[derive(Serialize, ToSchema)]
+struct StatementResult {
+    #[serde(flatten)]
+    statement: SalesStatement,
+    #[serde(flatten)]
+    coverage: Coverage,
+}
+
+pub(super) fn add_routes(api: &mut Api) {
+    api.add_route(&[Scope::Read], routes!(list_requests));
+    api.add_route(&[Scope::Invoice], routes!(cancel_request));
+    api.add_route(&[Scope::Read], routes!(list_sales));
+    api.add_route(&[Scope::Read], routes!(get_statement));
+}
+
+fn parse_parameter<T: FromStr<Err: std::fmt::Display>>(
+    text: Option<String>,
+    name: &str,
+) -> Result<Option<T>, HttpError> {
+    (text.map(|text| text.parse()).transpose()).map_err(HttpError::from_field(name))
+}
+
+impl ScopeQuery {
+    fn into_scope(self) -> Result<SalesScope, HttpError> {
+        let time_zone = parse_time_zone(self.time_zone.as_deref().unwrap_or("UTC"));
+        Ok(SalesScope {
+            first_date: parse_parameter(self.from, "from")?,
+            last_date: parse_parameter(self.to, "to")?,
+            time_zone: time_zone.map_err(HttpError::from_field("time_zone"))?,
+            till: parse_parameter(self.till, "till")?,
+        })
+    }
+}
+
+/// Syncs, unless `continues_list` is set: a later page need not be newer than the first.
+async fn sync_wallet(service: &Service, continues_list: bool) -> Result<Coverage, HttpError> {
+    let _permit = service.acquire_sync_permit()?;
+    let state = match continues_list {
+        true => service.wallet.read_sync_state().await?,
+        false => service.wallet.sync().await?,
+    };
+    Ok(Coverage {
+        as_of: state.height,
+        stale: state.is_stale,
+    })
+}
+
+/// Returns up to 1,000 requests of this directory, oldest first
+#[utoipa::path(get, path = "/v1/requests", params(RequestQuery), responses((status = 200, body = RequestPage)))]
+async fn list_requests(
+    State(service): State<Service>,
+    Query(query): Query<RequestQuery>,
+) -> Reply<RequestPage> {
+    let status = parse_parameter(query.status, "status")?;
+    let after = parse_parameter(query.after, "after")?;
+    sync_wallet(&service, after.is_some()).await?;
+    let requests = (service.wallet.list_request_page(status, after, PAGE_SIZE)).await?;
+    let next = requests.get(PAGE_SIZE - 1).map(|entry| entry.id.clone());
+    Ok(Json(RequestPage { requests, next }))
+}
+
+/// Withdraws an unpaid invoice
+///
+/// A payer who holds the invoice can still pay it until it expires; it is then `paid_late`.
+/// 409 request_already_paid: refund it instead.
+#[utoipa::path(post, path = "/v1/requests/{id}/cancel", responses((status = 200, body = RequestEntry)))]
+async fn cancel_request(
+    State(service): State<Service>,
+    Path(id): Path<String>,
+) -> Reply<RequestEntry> {
+    let id = parse_id(&id)?;
+    sync_wallet(&service, false).await?;
+    Ok(Json(service.wallet.cancel_request(id).await?))
+}
+
+/// Returns up to 1,000 incoming private payments by time, with the till and the order id of each
+#[utoipa::path(get, path = "/v1/sales", params(SaleQuery), responses((status = 200, body = SalePage)))]
+async fn list_sales(
+    State(service): State<Service>,
+    Query(query): Query<SaleQuery>,
+) -> Reply<SalePage> {
+    let SaleQuery {
+        from,
+        to,
+        time_zone,
+        till,
+        after,
+    } = query;
+    let scope = ScopeQuery {
+        from,
+        to,
+        time_zone,
+        till,
+    }
+    .into_scope()?;
+    let after = parse_parameter(after, "after")?;
+    let coverage = sync_wallet(&service, after.is_some()).await?;
+    let sales = (service.wallet.sales().list_sales(scope, after, PAGE_SIZE)).await?;
+    let next = sales
+        .get(PAGE_SIZE - 1)
+        .map(|sale| sale.receipt.to_string());
+    Ok(Json(SalePage {
+        sales,
+        next,
+        coverage,
+    }))
+}
+
+/// Returns the totals by day and till, which lead from the opening to the closing balance
+#[utoipa::path(get, path = "/v1/statement", params(ScopeQuery), responses((status = 200, body = StatementResult)))]
+async fn get_statement(
+    State(service): State<Service>,
+    Query(query): Query<ScopeQuery>,
+) -> Reply<StatementResult> {
+    let scope = query.into_scope()?;
+    let coverage = sync_wallet(&service, false).await?;
+    let statement = service.wallet.sales().build_statement(scope).await?;
+    Ok(Json(StatementResult {
+        statement,
+        coverage,
+    }))
+}

@@ -1,0 +1,133 @@
+//! One sale: its lookup, its confirmation and its refunds.
+
+use axum::{Extension, extract::State};
+use serde::Deserialize;
+use shardnote_protocol::amount::Amount;
+use shardnote_wallet::{RefundTerms, SaleEntry, SaleSelector, WalletError};
+use utoipa::ToSchema;
+use utoipa_axum::routes;
+
+use super::payments::authorize_transfer;
+use crate::wallet::{
+    sales::{PreparedRefund, RefundResult},
+    serve::{
+        approvals::{Spender, SpendingPayee},
+        error::HttpError,
+        extract::{IdempotencyKey, Json, Path, Query, Reply, WaitQuery, parse_memo},
+        router::Api,
+        service::Service,
+        tokens::{Caller, Scope},
+    },
+};
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct NewRefund {
+    /// By default, the amount of the sale.
+    amount: Option<Amount>,
+    /// A private address or a payment request that replaces the return address.
+    to: Option<String>,
+    /// At most 64 bytes of UTF-8. By default, a text with the receipt number.
+    memo: Option<String>,
+}
+
+pub(super) fn add_routes(api: &mut Api) {
+    // The ledger shows every receipt number, so a lookup by one can read all sales.
+    api.add_route(&[Scope::Read], routes!(get_sale));
+    api.add_route(&[Scope::Invoice], routes!(confirm_sale));
+    api.add_route(&[Scope::Spend], routes!(create_refund));
+}
+
+fn parse_receipt(text: &str) -> Result<SaleSelector, HttpError> {
+    let receipt = text.parse().map_err(HttpError::from_field("receipt"))?;
+    Ok(SaleSelector::Receipt(receipt))
+}
+
+/// Rule FENCE-4: only a sync shows that the wallet lacks a sale.
+async fn find_sale(service: &Service, selector: SaleSelector) -> Result<SaleEntry, HttpError> {
+    let wallet = &service.wallet;
+    if let Ok(sale) = wallet.sales().get_sale(selector.clone()).await {
+        return Ok(sale);
+    }
+    let _permit = service.acquire_sync_permit()?;
+    let is_stale = wallet.sync().await?.is_stale;
+    Ok(match wallet.sales().get_sale(selector).await {
+        Err(WalletError::UnknownSale) if is_stale => Err(WalletError::Stale {
+            shard: wallet.shard(),
+        }),
+        sale => sale,
+    }?)
+}
+
+/// Returns the incoming payment with a receipt number, and its refunds
+#[utoipa::path(get, path = "/v1/sales/{receipt}", responses((status = 200, body = SaleEntry)))]
+async fn get_sale(State(service): State<Service>, Path(receipt): Path<String>) -> Reply<SaleEntry> {
+    Ok(Json(find_sale(&service, parse_receipt(&receipt)?).await?))
+}
+
+/// Records that a cashier has accepted a sale
+///
+/// The token also needs the scope `read`. 404 unknown_sale: the payment has not arrived. 409 sale_already_confirmed: this directory has
+/// confirmed it before, at the time in the message.
+#[utoipa::path(post, path = "/v1/sales/{receipt}/confirm", responses((status = 200, body = SaleEntry)))]
+async fn confirm_sale(
+    State(service): State<Service>,
+    Extension(caller): Extension<Caller>,
+    Path(receipt): Path<String>,
+) -> Reply<SaleEntry> {
+    caller.check_scopes(&[Scope::Read])?;
+    let selector = parse_receipt(&receipt)?;
+    find_sale(&service, selector.clone()).await?;
+    Ok(Json(service.wallet.sales().confirm_sale(selector).await?))
+}
+
+/// Returns all or part of a sale to its payer, and waits
+///
+/// The key identifies the refund within its sale, on every copy of the wallet. Check `status`:
+/// after `undelivered` or `failed`, repeating the request pays again. 409 refund_exceeds_sale:
+/// nothing was paid. 409 no_return_address or return_address_expired: pass `to`.
+#[utoipa::path(
+    post,
+    path = "/v1/sales/{receipt}/refunds",
+    params(IdempotencyKey, WaitQuery),
+    responses((status = 200, body = RefundResult))
+)]
+async fn create_refund(
+    State(service): State<Service>,
+    spender: Spender,
+    Path(receipt): Path<String>,
+    IdempotencyKey(key): IdempotencyKey,
+    Query(query): Query<WaitQuery>,
+    Json(body): Json<NewRefund>,
+) -> Reply<RefundResult> {
+    let (wallet, options) = (&service.wallet, query.build_options());
+    let terms = RefundTerms {
+        sale: parse_receipt(&receipt)?,
+        amount: body.amount,
+        key: Some(key),
+        payee: (body.to.map(|to| service.parse_payee(&to, "to"))).transpose()?,
+        memo: parse_memo(body.memo, "memo")?,
+    };
+    let has_payee = terms.payee.is_some();
+    let prepared = PreparedRefund::new(wallet, terms, &options).await?;
+    let PreparedRefund {
+        request,
+        amount,
+        refund,
+    } = &prepared;
+    let payee = SpendingPayee {
+        // The return address holds the secret that opens the sale.
+        to: match has_payee {
+            true => refund.transfer.payee.to_payee_text(wallet.genesis().id()),
+            false => refund.receipt.to_string(),
+        },
+        amount: *amount,
+        memo: refund.transfer.memo.to_string(),
+    };
+    authorize_transfer(wallet, spender, request, payee, false, &options).await?;
+    let status = match wallet.pay(request, &options).await {
+        Err(WalletError::WaitTimeout { status, .. }) => status,
+        outcome => outcome?.status,
+    };
+    Ok(Json(prepared.read_result(wallet, status).await?))
+}

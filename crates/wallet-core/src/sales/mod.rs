@@ -1,0 +1,114 @@
+//! Reads and refunds sales. Every incoming private payment is a *sale*.
+//!
+//! A *refund* here is a payment from the shop to its customer. The status `refunded` is unrelated: it
+//! is that of any payment which the root did not deliver.
+
+mod entry;
+mod export;
+mod refund;
+mod scope;
+mod totals;
+
+use shardnote_protocol::text::PaymentId;
+
+pub use self::{
+    entry::{RefundEntry, RefundStatus, SaleEntry},
+    export::{format_sales_csv, format_statement_csv},
+    refund::{Refund, RefundTerms},
+    scope::SalesScope,
+    totals::{SalesStatement, StatementRow, Totals},
+};
+use crate::{
+    error::{Result, WalletError},
+    orders::list_order_sales,
+    payment::Payment,
+    receipt::ReceiptNumber,
+    spend::{Payer, PaymentOptions},
+    store::Store,
+};
+
+/// Names one sale.
+#[derive(Clone)]
+pub enum SaleSelector {
+    Receipt(ReceiptNumber),
+    /// The id of a request of the wallet or of one of its tills, if that has one payment.
+    Order(PaymentId),
+}
+
+/// The calls about a wallet's sales. Those that read return the state as of the last sync.
+pub struct Sales<'a>(pub(crate) &'a Payer);
+
+impl SaleSelector {
+    /// Rule FENCE-4: only a wallet with a fence calls a sale unknown.
+    fn find_sale(&self, store: &Store) -> Result<Payment> {
+        let mut sales = match self {
+            Self::Receipt(receipt) => Vec::from_iter(store.find_sale(*receipt)?),
+            Self::Order(id) => list_order_sales(store, id)?,
+        };
+        match sales.len() {
+            0 => store.check_current().and(Err(WalletError::UnknownSale)),
+            1 => Ok(sales.remove(0)),
+            sale_count => Err(WalletError::AmbiguousSale { sale_count }),
+        }
+    }
+}
+
+impl Sales<'_> {
+    pub async fn get_sale(&self, selector: SaleSelector) -> Result<SaleEntry> {
+        let read_sale = move |store: &Store| SaleEntry::read(store, selector.find_sale(store)?);
+        self.0.context.read_store(read_sale).await
+    }
+
+    /// Records that a cashier has accepted the sale. It fails the second time, so that one receipt buys once.
+    pub async fn confirm_sale(&self, selector: SaleSelector) -> Result<SaleEntry> {
+        let confirm_sale = move |store: &Store| {
+            let sale = selector.find_sale(store)?;
+            store.confirm_sale(sale.receipt().expect("a sale is settled and private"))?;
+            SaleEntry::read(store, sale)
+        };
+        self.0.context.write_store(confirm_sale).await
+    }
+
+    /// Returns the first `max_count` sales of `scope` that follow the sale `after`, by time.
+    pub async fn list_sales(
+        &self,
+        scope: SalesScope,
+        after: Option<ReceiptNumber>,
+        max_count: usize,
+    ) -> Result<Vec<SaleEntry>> {
+        let list_sales = move |store: &Store| {
+            store.check_restored()?;
+            let after = after.map(|receipt| SaleSelector::Receipt(receipt).find_sale(store));
+            let (times_ms, tills) = (scope.compute_times_ms()?, scope.list_till_indexes(store)?);
+            let sales = store.list_booked_sales(
+                times_ms,
+                tills.as_deref(),
+                after.transpose()?.as_ref(),
+                max_count,
+            )?;
+            SaleEntry::read_all(store, sales)
+        };
+        self.0.context.read_store(list_sales).await
+    }
+
+    /// Returns the totals of `scope` by day and till.
+    pub async fn build_statement(&self, scope: SalesScope) -> Result<SalesStatement> {
+        let build_statement = move |store: &Store| totals::build_statement(store, &scope);
+        self.0.context.read_store(build_statement).await
+    }
+
+    /// Syncs, and returns the payment that makes the refund of `terms`. Paying it is safe on any
+    /// number of copies at once: it is made once, and the refunds of a sale never exceed its amount.
+    pub async fn prepare_refund(
+        &self,
+        terms: RefundTerms,
+        options: &PaymentOptions,
+    ) -> Result<Refund> {
+        let payer = self.0;
+        payer.context.account.check_not_till()?;
+        payer.get_spending_key()?;
+        (payer.await_backend(payer.backend.sync_before_spend(), options)).await?;
+        let plan_refund = move |store: &Store| refund::plan_refund(store, terms);
+        payer.context.read_store(plan_refund).await
+    }
+}

@@ -1,0 +1,185 @@
+//! One narrow row for each entry of the history, from which a statement sums without decoding a payment.
+
+use std::ops::Range;
+
+use super::{
+    Store, Till,
+    sql::{FromSql, Row},
+    tills::read_tills,
+};
+use crate::{
+    error::Result,
+    payment::Payment,
+    status::{Direction, PaymentKind},
+    storage::{SqlTransaction, SqlValue},
+};
+
+/// The number of entries that the migration holds in memory.
+const MIGRATION_PAGE_SIZE: u64 = 10_000;
+
+/// The column of a statement to which the amount of an entry belongs.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Category {
+    /// An incoming private payment that is no refund.
+    Sale = 0,
+    /// A refund of a sale that has reached its payer or still can.
+    Return = 1,
+    OtherIncome = 2,
+    /// Any other entry. Its amount is 0 unless money leaves the wallet.
+    Payment = 3,
+}
+
+/// The sum of the entries of one till and category.
+pub(crate) struct BookTotal {
+    pub till_index: Option<u32>,
+    pub category: Category,
+    pub entry_count: u64,
+    pub amount: u64,
+    pub fee: u64,
+}
+
+impl FromSql for Category {
+    fn from_sql(value: &SqlValue) -> Option<Self> {
+        let categories = [Self::Sale, Self::Return, Self::OtherIncome, Self::Payment];
+        categories.get(usize::from_sql(value)?).copied()
+    }
+}
+
+/// `returned_sale` is the sale that an outgoing `payment` refunds. `is_return` also covers an incoming refund.
+fn write_book_entry(
+    sql: &dyn SqlTransaction,
+    tills: &[Till],
+    (sequence, payment): (i64, &Payment),
+    is_return: bool,
+    returned_sale: Option<&Payment>,
+) -> Result<()> {
+    let leaves_wallet = payment.direction == Direction::Outgoing && payment.status.is_live();
+    let (category, amount) = match payment.direction {
+        Direction::Incoming if payment.kind == PaymentKind::Private && !is_return => {
+            (Category::Sale, payment.amount)
+        }
+        Direction::Incoming => (Category::OtherIncome, payment.amount),
+        _ if leaves_wallet && is_return => (Category::Return, payment.amount),
+        _ => (
+            Category::Payment,
+            if leaves_wallet { payment.amount } else { 0 },
+        ),
+    };
+    let sale = returned_sale.or((category == Category::Sale).then_some(payment));
+    let till = (sale.and_then(Payment::address))
+        .and_then(|address| tills.iter().find(|till| till.owner == address.owner));
+    sql.execute_statement(
+        "REPLACE INTO book_entries VALUES (?1, ?2, ?3, ?4, ?5, ?6)",
+        &[
+            &sequence,
+            &payment.timestamp_ms,
+            &till.map(|till| till.index),
+            &(category as u8),
+            &amount,
+            &payment.fee,
+        ],
+    )
+}
+
+/// An earlier schema version has no book entries, and no refunds of sales.
+pub(super) fn fill_book_entries(sql: &dyn SqlTransaction) -> Result<()> {
+    let (tills, mut last_sequence) = (read_tills(sql)?, 0);
+    loop {
+        let page = sql.query_rows(
+            "SELECT sequence, payment FROM payments WHERE sequence > ?1 ORDER BY sequence LIMIT ?2",
+            &[&last_sequence, &MIGRATION_PAGE_SIZE],
+            |row| Ok((row.get::<i64>(0)?, row.get_blob::<Payment>(1)?)),
+        )?;
+        if page.is_empty() {
+            return Ok(());
+        }
+        for (sequence, payment) in page {
+            write_book_entry(sql, &tills, (sequence, &payment), false, None)?;
+            last_sequence = sequence;
+        }
+    }
+}
+
+fn limit_time(time_ms: u64) -> i64 {
+    i64::try_from(time_ms).unwrap_or(i64::MAX)
+}
+
+impl Store<'_> {
+    /// Must follow every write of the history's entry with `sequence`.
+    pub(super) fn update_books(&self, sequence: i64, payment: &Payment) -> Result<()> {
+        let receipt = self.find_returned_receipt(payment)?;
+        let sale = match receipt {
+            Some(receipt) if payment.direction == Direction::Outgoing => self.find_sale(receipt)?,
+            _ => None,
+        };
+        let (tills, is_return) = (self.list_tills()?, receipt.is_some());
+        write_book_entry(
+            self.sql,
+            &tills,
+            (sequence, payment),
+            is_return,
+            sale.as_ref(),
+        )
+    }
+
+    /// Returns the earliest timestamp of an entry from `start_ms` on.
+    pub(crate) fn find_next_book_time(&self, start_ms: u64) -> Result<Option<u64>> {
+        self.sql.query_first_row(
+            "SELECT timestamp_ms FROM book_entries WHERE timestamp_ms >= ?1 ORDER BY timestamp_ms",
+            &[&limit_time(start_ms)],
+            |row| row.get(0),
+        )
+    }
+
+    pub(crate) fn sum_book_entries(&self, times_ms: Range<u64>) -> Result<Vec<BookTotal>> {
+        let parse_row = |row: &Row| {
+            Ok(BookTotal {
+                till_index: row.get(0)?,
+                category: row.get(1)?,
+                entry_count: row.get(2)?,
+                amount: row.get(3)?,
+                fee: row.get(4)?,
+            })
+        };
+        self.sql.query_rows(
+            "SELECT till_index, category, COUNT(*), SUM(amount), SUM(fee) FROM book_entries
+             WHERE timestamp_ms >= ?1 AND timestamp_ms < ?2 GROUP BY till_index, category",
+            &[&limit_time(times_ms.start), &limit_time(times_ms.end)],
+            parse_row,
+        )
+    }
+
+    /// Returns the first `max_count` sales of `times_ms` by time. They follow the sale `after`,
+    /// and are of one of `till_indexes`, if those are given.
+    pub(crate) fn list_booked_sales(
+        &self,
+        times_ms: Range<u64>,
+        till_indexes: Option<&[u32]>,
+        after: Option<&Payment>,
+        max_count: usize,
+    ) -> Result<Vec<Payment>> {
+        let till_condition = till_indexes.map_or_else(String::new, |indexes| {
+            let indexes = Vec::from_iter(indexes.iter().map(u32::to_string));
+            format!("AND till_index IN ({})", indexes.join(","))
+        });
+        // The ids order the sales of one block in the same way on every copy.
+        let sql = format!(
+            "SELECT payment FROM book_entries JOIN payments USING (sequence)
+             WHERE timestamp_ms >= MAX(?1, ?3) AND timestamp_ms < ?2 AND category = {} {till_condition}
+                 AND (timestamp_ms > ?3 OR substr(payment, 2, 48) > ?4)
+             ORDER BY timestamp_ms, substr(payment, 2, 48) LIMIT ?5",
+            Category::Sale as u8
+        );
+        self.sql.query_rows(
+            &sql,
+            &[
+                &limit_time(times_ms.start),
+                &limit_time(times_ms.end),
+                &after.map_or(0, |sale| sale.timestamp_ms),
+                &after.map_or(Vec::new(), |sale| sale.id.as_bytes().to_vec()),
+                &max_count,
+            ],
+            |row| row.get_blob(0),
+        )
+    }
+}

@@ -1,0 +1,51 @@
+# Return addresses and refunds of sales
+
+## Problem
+
+A sale had no return address. A refund was an unrelated `send` to an address from elsewhere, with no limit, and two copies of a shop could
+both pay it. The circuit, the ledger and the size of an output had to stay as they were, and so did the 64-byte memo.
+
+## Where 81 bytes go in a full plaintext
+
+An address is a shard, a diversifier (16 bytes), an owner (32) and a transmission key (32). The payee's plaintext had no free byte. It
+already held the owner as `refund_owner`, and the batch names the shard. These options were compared by reasoning, and only the last was built.
+
+| Option | Why not |
+|---|---|
+| The key in the memo | It leaves 32 bytes of text |
+| A third output | The payment shape has two, and the next shape has 16 |
+| A key that both sides derive from the seed | A scan wallet would need one trial decryption per purchase for every output |
+| The same, found by its tag | A scan would have to recover the lookup key of every output |
+| The nonce of the tag's signature as a channel | The payee must know the signing key, which a shop that scans does not |
+| **The key is the seed** | Chosen |
+
+A seed only has to be secret and fresh, and a transmission key of a fresh diversifier is both. The diversifier used to derive from the seed,
+which is now circular, so it derives from the rest of the plaintext. The result is an ordinary address of the payer, and scanning is unchanged.
+
+The cost is that the output is deterministic. Two attempts from one head or lock, with the same payee, amount and memo, have the same
+commitment. Under different payment ids, their payer records would have shared a key and a nonce. So that record holds the 16-byte
+diversifier in place of the seed, and a 16-byte salt.
+
+## How a light wallet finds a refund
+
+One tag key for all refunds would let a shop link purchases, because it could compute equal lookup keys. So each purchase has its own, and
+a wallet must look each one up. That needs an end: 90 days, which at the planned 32 payments a second and 40 million members is 6 lookups
+in a query with 48 free ones. The shop's wallet refuses a later refund, so none is lost.
+
+A key that derives from the head's day and counter would be known before any row is fetched. But the shop needs that key, and there is no
+room to send it. So a sync that finds another device's purchase reads its payer record, and then sends one more query for each table since
+that day, and one for rows. A sync without such a purchase is unchanged.
+
+## Once, and never too much
+
+A refund's id holds its sale's receipt number, so every copy computes the returned total from the history. All refunds of a sale spend one
+sequence of locks, like the payments of an order. The copy that loses plans again, and then sees the other refund. No new record was needed.
+
+Without `--id`, the amount identifies the refund. "The rest" as the default amount was rejected, because a repetition would mean another
+amount once any copy had refunded a part.
+
+## The order id at head office
+
+A till's address holds only 6 bytes of a hash of the id. Importing each till's list would keep the join that shops complained of, and a
+transaction per sale would cost a fee. So the request carries the encrypted id, and the payer copies it into the unused end of the memo. It
+needs no authenticator, because the shop derives the address from it. If id and memo exceed 63 bytes, only a lookup by id works.
