@@ -19,6 +19,7 @@ use zeroize::Zeroizing;
 
 use crate::{
     digest::{Digest, derive_secret},
+    signature_cache::SIGNATURE_CACHE,
     verdict_cache::verify_claims,
 };
 
@@ -140,7 +141,10 @@ pub(crate) fn verify_all(
 ) -> bool {
     let claims = (signatures.iter())
         .map(|(key, signature)| (namespace, message, &key.0[..], &signature.0[..]));
-    verify_claims(claims, || verify_batch(namespace, message, signatures))
+    verify_claims(claims, || {
+        let verify = |uncached: &[_]| verify_batch(namespace, message, uncached);
+        SIGNATURE_CACHE.verify_uncached(namespace, message, signatures, verify)
+    })
 }
 
 /// The batch weights are derived from all inputs, so the verdict is deterministic and a
