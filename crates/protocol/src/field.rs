@@ -55,6 +55,15 @@ impl FieldElement {
     pub fn hash_elements<const N: usize>(domain: Domain, inputs: [Self; N]) -> Self {
         Self(poseidon::hash(domain, inputs.map(|input| input.0)))
     }
+
+    /// Like [`Self::hash_elements`] for each of `inputs`, and faster.
+    pub fn hash_each<const N: usize>(
+        domain: Domain,
+        inputs: impl Iterator<Item = [Self; N]>,
+    ) -> Vec<Self> {
+        let inputs = inputs.map(|elements| elements.map(|element| element.0));
+        Vec::from_iter(poseidon::hash_each(domain, inputs).into_iter().map(Self))
+    }
 }
 
 impl From<u64> for FieldElement {

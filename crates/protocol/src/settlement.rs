@@ -103,14 +103,17 @@ impl AcceptMask {
 impl Leaf {
     /// Rule TREE-2: `leaf = H(batch_root, source_shard, accept_mask)`.
     pub fn compute_hash(&self) -> FieldElement {
-        FieldElement::hash_elements(
-            Domain::Leaf,
-            [
-                self.batch_root,
-                self.source_shard.into(),
-                self.accept_mask.0.into(),
-            ],
-        )
+        FieldElement::hash_elements(Domain::Leaf, self.list_hash_inputs())
+    }
+
+    /// Like [`Self::compute_hash`] for each of `leaves`, and faster.
+    pub fn compute_hashes(leaves: impl Iterator<Item = Self>) -> Vec<FieldElement> {
+        FieldElement::hash_each(Domain::Leaf, leaves.map(|leaf| leaf.list_hash_inputs()))
+    }
+
+    fn list_hash_inputs(&self) -> [FieldElement; 3] {
+        let (source_shard, accept_mask) = (self.source_shard.into(), self.accept_mask.0.into());
+        [self.batch_root, source_shard, accept_mask]
     }
 
     /// Rule SPEND-1: returns where and by whom a note for `note_shard` under this leaf is spent.

@@ -135,10 +135,8 @@ impl BatchTree {
     pub fn new(commitments: Vec<FieldElement>) -> Self {
         let mut levels = vec![commitments];
         for (level, empty_node) in EMPTY_BATCH_NODES.iter().enumerate() {
-            let parents = levels[level].chunks(ARITY).map(|nodes| {
-                FieldElement::hash_elements(Domain::BatchNode, pad_group(nodes, *empty_node))
-            });
-            levels.push(parents.collect());
+            let groups = (levels[level].chunks(ARITY)).map(|nodes| pad_group(nodes, *empty_node));
+            levels.push(FieldElement::hash_each(Domain::BatchNode, groups));
         }
         assert_eq!(
             levels[BATCH_TREE_DEPTH].len(),

@@ -1,8 +1,11 @@
-//! The permutation on AVX-512 IFMA, with one state element in each of the first 5 lanes.
+//! The permutation on AVX-512 IFMA, with one state element in each of the first 5 lanes. [`parallel`]
+//! runs one permutation in each lane instead.
 //!
 //! An element has 5 limbs of 52 bits, in Montgomery form with R = 2^260, which is more than 35
 //! times the modulus p. The reduced product of elements below a * p and b * p is below
 //! (1 + a * b / 35) * p, so sums need no conditional subtraction. Nothing branches on the state.
+
+pub(super) mod parallel;
 
 use std::arch::x86_64::{
     __m512i, _mm512_add_epi64, _mm512_and_si512, _mm512_madd52hi_epu64, _mm512_madd52lo_epu64,
@@ -82,7 +85,7 @@ const fn split_words([a, b, c, d]: [u64; 4]) -> [u64; LIMB_COUNT] {
 
 /// Loads the integer values of `elements`, not their Montgomery forms.
 #[target_feature(enable = "avx512f")]
-fn load_integers(elements: &State) -> Vector {
+fn load_integers(elements: &[Scalar]) -> Vector {
     let mut vector = [_mm512_setzero_si512(); LIMB_COUNT];
     for (lane, element) in elements.iter().enumerate() {
         let words = convert_to_words(element);

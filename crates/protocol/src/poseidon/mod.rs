@@ -74,15 +74,39 @@ impl Domain {
 
 /// Hashes up to four field elements.
 pub fn hash<const N: usize>(domain: Domain, inputs: [Scalar; N]) -> Scalar {
+    compute_output(&create_state(domain, inputs))
+}
+
+/// Returns the [`hash`] of each of `inputs`. On a CPU with IFMA that is up to 3 times faster.
+pub fn hash_each<const N: usize>(
+    domain: Domain,
+    inputs: impl Iterator<Item = [Scalar; N]>,
+) -> Vec<Scalar> {
+    let states = Vec::from_iter(inputs.map(|inputs| create_state(domain, inputs)));
+    let mut outputs = Vec::with_capacity(states.len());
+    #[cfg(target_arch = "x86_64")]
+    {
+        let chunks = states.chunks(ifma::parallel::LANE_COUNT);
+        outputs.extend(chunks.map_while(ifma::parallel::compute_outputs).flatten());
+    }
+    outputs.extend(states[outputs.len()..].iter().map(compute_output));
+    outputs
+}
+
+fn create_state<const N: usize>(domain: Domain, inputs: [Scalar; N]) -> State {
     const { assert!(N < WIDTH, "a hash has at most 4 inputs") };
     let mut state = [Scalar::ZERO; WIDTH];
     state[0] = domain.to_tag();
     state[1..=N].copy_from_slice(&inputs);
+    state
+}
+
+fn compute_output(state: &State) -> Scalar {
     #[cfg(target_arch = "x86_64")]
-    if let Some(output) = ifma::compute_output(&state) {
+    if let Some(output) = ifma::compute_output(state) {
         return output;
     }
-    portable::compute_output(&state)
+    portable::compute_output(state)
 }
 
 /// Runs the linear layers of the permutation and calls `sbox` for each of the [`SBOX_COUNT`]
@@ -167,7 +191,7 @@ mod tests {
     }
 
     #[test]
-    fn both_implementations_equal_the_permutation_on_blst() {
+    fn all_implementations_equal_the_permutation_on_blst() {
         let edge_values = [
             Scalar::ZERO,
             Scalar::ONE,
@@ -184,11 +208,17 @@ mod tests {
                 element
             })
         });
-        for [a, b, c, d] in inputs {
+        let mut outputs = Vec::new();
+        for &[a, b, c, d] in &inputs {
             let state = [Domain::Leaf.to_tag(), a, b, c, d];
             let expected = permute_with_sbox(state, apply_sbox);
             assert_eq!(portable::compute_output(&state), expected[OUTPUT_INDEX]);
             assert_eq!(hash(Domain::Leaf, [a, b, c, d]), expected[OUTPUT_INDEX]);
+            outputs.push(expected[OUTPUT_INDEX]);
+        }
+        for count in (0..=17).chain([inputs.len()]) {
+            let hashes = hash_each(Domain::Leaf, inputs[..count].iter().copied());
+            assert!(hashes == outputs[..count], "count={count}");
         }
     }
 
