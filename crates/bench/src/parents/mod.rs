@@ -5,7 +5,7 @@
 
 mod feed;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -54,9 +54,9 @@ pub struct ParentsCommand {
     /// The tier to measure
     #[arg(long, default_value = "zone")]
     tier: Tier,
-    /// The number of mock zones of `--tier root`
-    #[arg(long, default_value_t = 8, value_parser = clap::value_parser!(u8).range(1..=16))]
-    zone_count: u8,
+    /// The number of zones, of which `--tier zone` runs the first and mocks the rest [default: 1, or 8 for the root]
+    #[arg(long, value_parser = clap::value_parser!(u8).range(1..=16))]
+    zone_count: Option<u8>,
     /// Transfers per second of all mocks together
     #[arg(long, default_value_t = 15_300)]
     rate: u64,
@@ -66,6 +66,9 @@ pub struct ParentsCommand {
     /// The time between two blocks of one mock
     #[arg(long, default_value_t = 60, value_parser = clap::value_parser!(u64).range(1..))]
     interval_ms: u64,
+    /// The part of each interval over which the mocks spread their blocks
+    #[arg(long, default_value_t = 100, value_parser = clap::value_parser!(u32).range(0..=100))]
+    spread_percent: u32,
     /// Run only 7 nodes of every committee
     #[arg(long)]
     site_outage: bool,
@@ -110,10 +113,10 @@ impl ParentsCommand {
         let temporary_directory = tempfile::tempdir()?;
         let directory = (self.keep_directory.as_deref()).unwrap_or(temporary_directory.path());
         let (zone_count, measured_chain) = match self.tier {
-            Tier::Zone => (1, ChainId::Zone(ZoneId(0))),
-            Tier::Root => (self.zone_count.into(), ChainId::Root),
+            Tier::Zone => (self.zone_count.unwrap_or(1), ChainId::Zone(ZoneId(0))),
+            Tier::Root => (self.zone_count.unwrap_or(8), ChainId::Root),
         };
-        let shard_count = zone_count * SHARDS_PER_ZONE;
+        let shard_count = usize::from(zone_count) * SHARDS_PER_ZONE;
         let transfer_count = self.rate.saturating_mul(self.interval_ms) as usize / shard_count;
         let transfer_count = transfer_count.div_ceil(1000);
         ensure!(
@@ -130,10 +133,13 @@ impl ParentsCommand {
         generate_benchmark_network(directory, &settings, None)?;
         let devnet = open_devnet(directory)?;
         let _guard = devnet.create_stop_guard(false)?;
-        let mock_chains = Vec::from_iter(devnet.network().genesis.list_children(measured_chain));
+        let genesis = &devnet.network().genesis;
+        let real_chains = BTreeSet::from([measured_chain, ChainId::Root]);
+        let children = (real_chains.iter()).flat_map(|chain| genesis.list_children(*chain));
+        let mock_chains = Vec::from_iter(children.filter(|chain| !real_chains.contains(chain)));
         let (signer, configs) = self.load_mock_keys(&devnet, &mock_chains)?;
         let feed = Feed::new(signer, &mock_chains, transfer_count);
-        for chain in [measured_chain, ChainId::Root] {
+        for chain in real_chains {
             for process in devnet
                 .list_nodes(chain)
                 .filter(|node| self.is_running(node))
@@ -203,15 +209,16 @@ impl ParentsCommand {
         let zone_task = (chain != ChainId::Root).then(|| spawn_observer(chain));
         let start_cpu_seconds = read_cpu_seconds(devnet, chain)?;
         let load = async {
-            let batch_count = self.offer_load(feed, end_time).await;
-            anyhow::Ok((batch_count, read_cpu_seconds(devnet, chain)?))
+            let batch_counts = self.offer_load(feed, end_time).await;
+            anyhow::Ok((batch_counts, read_cpu_seconds(devnet, chain)?))
         };
         let pauses = self.pause_node(devnet, get_node(devnet, chain, SLOW_SEAT), end_time);
-        let ((batch_count, end_cpu_seconds), ()) = tokio::try_join!(load, pauses)?;
+        let (([batch_count, zone_batch_count], end_cpu_seconds), ()) =
+            tokio::try_join!(load, pauses)?;
         let root = root_task.await??;
         let zone = futures::future::OptionFuture::from(zone_task).await;
         let zone = zone.transpose()?.transpose()?;
-        let summarize = |observation: &Observation| {
+        let summarize = |observation: &Observation, batch_count| {
             let mut histogram = observation.latencies_ms.clone();
             (histogram.count()..batch_count).for_each(|_| histogram.add_value(u32::MAX));
             histogram.to_summary()
@@ -220,27 +227,40 @@ impl ParentsCommand {
         Ok(ParentsResult {
             offered_per_second: batch_count * batch_transfer_count as u64 / seconds,
             sealed_per_second: root.transfer_count / seconds,
-            sealed: summarize(&root),
-            certified: (zone.as_ref()).map_or(Histogram::default().to_summary(), summarize),
+            sealed: summarize(&root, batch_count),
+            certified: summarize(
+                zone.as_ref().unwrap_or(&Observation::default()),
+                zone_batch_count,
+            ),
             blocks_per_second: zone.as_ref().unwrap_or(&root).block_count as f64 / seconds as f64,
             node_cores: (end_cpu_seconds - start_cpu_seconds) / seconds as f64,
         })
     }
 
-    /// Lets the mocks finalize blocks in turn until `end_time`, and returns the number of batches.
-    async fn offer_load(&self, mut feed: Feed, end_time: Instant) -> u64 {
-        let chains = Vec::from_iter(feed.chains.keys().copied());
-        let step = Duration::from_millis(self.interval_ms) / chains.len() as u32;
-        let (start_time, start_ms, mut batch_count) = (Instant::now(), get_unix_time_ms(), 0);
-        for (block_index, &chain) in (0..).zip(chains.iter().cycle()) {
-            let offset = step * block_index;
+    /// Lets the mocks of each tier finalize blocks in turn until `end_time`. Returns the number of all
+    /// batches, and of those from mock shards.
+    async fn offer_load(&self, mut feed: Feed, end_time: Instant) -> [u64; 2] {
+        let is_shard = |chain: &ChainId| matches!(chain, ChainId::Shard(_));
+        let (shards, zones): (Vec<_>, Vec<_>) = feed.chains.keys().copied().partition(is_shard);
+        let interval = Duration::from_millis(self.interval_ms);
+        let mut schedule = Vec::new();
+        for chains in [shards, zones] {
+            let step = interval * self.spread_percent / 100 / chains.len().max(1) as u32;
+            schedule.extend((0..).map(|index| step * index).zip(chains));
+        }
+        schedule.sort();
+        let (start_time, start_ms, mut batch_counts) = (Instant::now(), get_unix_time_ms(), [0; 2]);
+        for (block_index, &(offset, chain)) in schedule.iter().cycle().enumerate() {
+            let offset = offset + interval * (block_index / schedule.len()) as u32;
             if start_time + offset >= end_time {
                 break;
             }
             sleep_until(start_time + offset).await;
-            batch_count += feed.finalize_block(chain, start_ms + offset.as_millis() as u64);
+            let batch_count = feed.finalize_block(chain, start_ms + offset.as_millis() as u64);
+            batch_counts[0] += batch_count as u64;
+            batch_counts[1] += u64::from(is_shard(&chain));
         }
-        batch_count as u64
+        batch_counts
     }
 
     /// Each interval is 0.5 to 1.5 times its mean, so that the pauses cannot align with the views.
