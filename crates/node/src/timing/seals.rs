@@ -75,9 +75,17 @@ pub(crate) fn compute_seal_time_ms(reports: WaitingReports, timeouts: &Timeouts)
     }
 }
 
-/// Returns when a zone's block with the batches of `arrivals` is due.
-pub(crate) fn compute_zone_time_ms(arrivals: &BatchArrivals, timeouts: &Timeouts) -> u64 {
-    add_duration(arrivals.get_time_ms(1), timeouts.shard_report_wait)
+/// Returns when a zone's block with the batches of `arrivals` is due. `parent_ms` and `oldest_ms` are the
+/// timestamps of its parent and of its oldest batch.
+pub(crate) fn compute_zone_time_ms(
+    arrivals: &BatchArrivals,
+    [parent_ms, oldest_ms]: [u64; 2],
+    timeouts: &Timeouts,
+) -> u64 {
+    let first_ms = arrivals.get_time_ms(1);
+    let paced_ms = add_duration(parent_ms.min(first_ms), timeouts.zone_block_interval)
+        .min(add_duration(oldest_ms, timeouts.max_paced_batch_age));
+    (add_duration(first_ms, timeouts.shard_report_wait).max(paced_ms))
         .min(arrivals.get_time_ms(arrivals.child_count))
 }
 
@@ -168,14 +176,22 @@ mod tests {
 
     #[test]
     fn zone_waits_for_all_its_shards_but_not_for_a_slow_one() {
-        let rows: [(&[u64], u64); 3] = [
-            (&[120, 100, 110, 110], 120),
-            (&[120, 100, 110], 125),
-            (&[120, 100, 110, 400], 125),
+        // In order: the arrivals, the timestamps of the parent and of the oldest batch, and the due time.
+        #[rustfmt::skip]
+        let rows: [(_, &[u64], _, _); 8] = [
+            ("all shards", &[120, 100, 110, 110], [0, 50], 120),
+            ("a missing shard", &[120, 100, 110], [0, 50], 125),
+            ("a slow shard", &[120, 100, 110, 400], [0, 50], 125),
+            ("a recent parent", &[120, 100, 110], [90, 50], 190),
+            ("all shards after a recent parent", &[120, 100, 110, 130], [90, 50], 130),
+            ("a parent that left the batch out", &[100], [180, 50], 200),
+            ("a batch that a sender delayed", &[200], [190, 50], 240),
+            ("a batch from the future", &[100], [u64::MAX; 2], 200),
         ];
-        for (times_ms, expected_ms) in rows {
-            let due_ms = compute_zone_time_ms(&create_arrivals(times_ms), &Timeouts::new(1000));
-            assert_eq!(due_ms, expected_ms, "times_ms={times_ms:?}");
+        for (name, times_ms, timestamps_ms, expected_ms) in rows {
+            let (arrivals, timeouts) = (create_arrivals(times_ms), Timeouts::new(1000));
+            let due_ms = compute_zone_time_ms(&arrivals, timestamps_ms, &timeouts);
+            assert_eq!(due_ms, expected_ms, "{name}");
         }
     }
 

@@ -23,6 +23,8 @@ fn list_delays(timeouts: &Timeouts) -> [Duration; 6] {
     let honest_view = view_timeout / 2 + 3 * LINK_DELAY;
     // An announcement and a pull. Each faulty sender of a lower rank delays the pull by one step.
     let pulled_report = timeouts.pull_step * FAULTY_COUNT + LINK_DELAY * 3 / 2;
+    // A batch that arrives sooner waits longer, but only until it has this age.
+    let paced_wait = (timeouts.max_paced_batch_age).saturating_sub(3 * LINK_DELAY + pulled_report);
     [
         relay,
         faulty_view * FAULTY_COUNT * BLOCK_COUNT,
@@ -30,7 +32,7 @@ fn list_delays(timeouts: &Timeouts) -> [Duration; 6] {
         2 * pulled_report + LINK_DELAY,
         // Until the first three blocks are due. A mint is due at once.
         timeouts.seal_wait.max(timeouts.block_interval)
-            + timeouts.shard_report_wait
+            + timeouts.shard_report_wait.max(paced_wait)
             + timeouts.seal_collection,
         // Rule RELAY-1: a zone node pulls the block that its faulty sender has not pushed.
         2 * LINK_DELAY,

@@ -99,6 +99,28 @@ fn restarted_zone_pulls_the_batches_of_a_partition() {
     });
 }
 
+/// One node of the zone restarts without a quorum, and so keeps catching up.
+#[test]
+fn a_node_checks_no_report_until_it_has_caught_up() {
+    run_network(&ALL_CHAINS, async |network| {
+        let peers = Vec::from_iter(list_peers(ZONE));
+        network.cluster.crash_nodes(&peers).await;
+        network.cluster.start_node(peers[0]).await;
+        network.sleep(1000).await;
+        let report_count = network.sum_metric("delivery_received_reports_total");
+        save_batch(network, 0).await;
+        network.sleep(1000).await;
+        assert_eq!(
+            network.sum_metric("delivery_received_reports_total"),
+            report_count
+        );
+        for &peer in &peers[1..7] {
+            network.cluster.start_node(peer).await;
+        }
+        network.wait_until(8000, |n| count_batches(n).1 == 1).await;
+    });
+}
+
 /// Rules SEAT-7 and SEAT-8. Only the changed committee restarts with the new network file.
 #[test]
 fn settles_after_33_key_changes_on_any_tier() {
