@@ -109,6 +109,7 @@ Write one file for each design decision, and list it here. Add a bug as a sectio
 - [Payroll, sweeps and disclosures](payroll.md). **Its identity of a wage is superseded by [payment-locks](payment-locks.md) and [payroll-revisions](payroll-revisions.md).**
 - [A payroll is a revision on the ledger](payroll-revisions.md)
 - [Payroll files: list what is harmless](control-total.md)
+- [Payroll review and approval](payroll-review.md)
 
 ### Monitoring and audit
 

@@ -49,3 +49,5 @@ No rule can close it while ordinary files need no option. "Utkast payroll Januar
 list holds; the first is a Swedish draft, and the second names a business. The rows, the sum and the ledger are the same for both.
 Comparing a title with that of the directory's last payroll was considered. It cannot help a first file or a restored copy, and it refuses
 "Acme Ltd" after "Acme". Only a fact from outside the file decides, which is what `--total` and the prompt are.
+
+That is why [payroll-review](payroll-review.md) gave up "ordinary files need no option": any unknown word now needs a total.

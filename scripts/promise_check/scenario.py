@@ -60,6 +60,7 @@ class Scenario:
         self.payments: list[Payment] = []
         self.invoice_payment = draw_payment(self.generator, self.members[0], self.shop)
         self.payrolls: dict[str, list[Payment]] = {}
+        self.payroll_totals: dict[str, str] = {}
         self.payroll_lookups: list[tuple[str, Call]] = []
         self.marked_wages: list[Payment] = []
         self.withdrawn_wages: list[Payment] = []
@@ -348,6 +349,7 @@ class Scenario:
         rows = [f"{wage.destination},{format_amount(wage.amount)},{wage.memo}\n" for wage in wages]
         path = self.recorder.directory / f"{payroll_id}.csv"
         path.write_text("Address,Amount,Note\n" + "".join(rows))
+        self.payroll_totals[payroll_id] = format_amount(sum(wage.amount for wage in wages))
 
     def _run_payroll(
         self,
@@ -357,6 +359,9 @@ class Scenario:
         kill_prefix: str | None = None,
     ) -> Call:
         wallet = wallet or self.employer
+        # Random wages can be outliers against the first payroll, which an older release may run.
+        if payroll_id != next(iter(self.payrolls)):
+            arguments += ("--total", self.payroll_totals[payroll_id])
         call = wallet.run_action(
             *("payroll", f"{payroll_id}.csv", "--id", payroll_id, "--memo-column", "Note"),
             *("--yes", *arguments),

@@ -143,15 +143,32 @@ def check_invoice(customer, shop):
     return cursor
 
 
+def check_payroll_review(customer, row):
+    outlier = {"payments": [row]}
+    quote = customer.pay("/v1/payrolls", "next-week", outlier | {"dry_run": True})
+    assert [quote["review"]["outliers"][0][key] for key in ["employee_number", "previous_amount"]] == ["7", "11.45"]
+    for control, status, error_code in [
+        ({}, 400, "total_required"),
+        ({"total": "11.45"}, 400, "total_mismatch"),
+        ({"approve": "0" * 32}, 409, "plan_not_approved"),
+    ]:
+        assert customer.pay("/v1/payrolls", "next-week", outlier | control, status)["error_code"] == error_code
+    customer.pay("/v1/payrolls", "next-week", outlier | {"dry_run": True, "approve": quote["plan_digest"]})
+
+
 def check_payroll_and_sweep(customer, shop, address, cursor):
     body = {"payments": [{"to": address, "amount": f"1.{cents}"} for cents in range(10, 20)]}
     assert customer.pay("/v1/payrolls", "week", {**body, "dry_run": True})["payments"][0]["status"] == "unpaid"
     repeated = customer.pay("/v1/payrolls", "week", {"payments": body["payments"] * 2}, 400)
     assert "line 11: the row repeats line 1 " in repeated["error"]
+    for row in body["payments"]:
+        row |= {"employee_name": "Ana", "employee_number": "7"}
     for expected_due_count in [10, 0]:
         payroll = customer.pay("/v1/payrolls", "week", body)
         assert (payroll["due_count"], payroll["total"]) == (expected_due_count, "11.45") and "error" not in payroll
     customer.pay("/v1/payrolls", "week", {"payments": body["payments"][1:], "amends_revision": 1}, 409)
+    assert payroll["payments"][0]["employee_name"] == "Ana"
+    check_payroll_review(customer, body["payments"][0])
     longer = {"payments": [*body["payments"], {"to": address, "amount": "2.00"}], "dry_run": True}
     for amendment in [{}, {"amends_revision": 1}]:
         quote = customer.pay("/v1/payrolls", "week", longer | amendment)
@@ -285,7 +302,7 @@ def check_approvals(customer, shop, address, approver):
         (customer, "/v1/payments", "limited-payment", payment),
         (customer, "/v1/payments", "limited-balance", {"to": address, "all": True}),
         (customer, "/v1/payments/{id}/cancel", "limited-cancellation", None),
-        (customer, "/v1/payrolls", "limited-payroll", {"payments": [payment]}),
+        (customer, "/v1/payrolls", "limited-payroll", {"payments": [payment], "total": "1.00"}),
         (shop, "/v1/sales/{receipt}/refunds", "limited-refund", {"amount": "1.00"}),
     ]
     spending_paths = {path for (path, method), scopes in list_operations(shop).items() if "spend" in scopes and method != "get"}

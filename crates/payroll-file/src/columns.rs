@@ -3,7 +3,7 @@
 use crate::{
     ReadOptions,
     error::PayrollFileError,
-    headers::{HeaderKind, classify_header, classify_header_loosely},
+    headers::{HeaderKind, classify_header, classify_header_loosely, is_name_header},
     number::{Number, may_hold_money},
     table::{Cell, CellKind, Row, Table, fold_label},
 };
@@ -13,6 +13,9 @@ pub(crate) struct Columns<'a> {
     pub address_index: usize,
     pub amount_index: usize,
     pub memo_index: Option<usize>,
+    /// The columns with the parts of the employee's name.
+    pub name_indexes: Vec<usize>,
+    pub number_index: Option<usize>,
     /// The columns that can hold money, in ascending order. `None` if the user has named the amount column.
     pub amount_candidates: Option<Vec<usize>>,
     /// For each column, whether a wage has a number in it.
@@ -98,6 +101,21 @@ impl Columns<'_> {
         Ok(amount_index)
     }
 
+    /// Returns the columns of employee numbers, and those of names. A header such as "Employee" can
+    /// label either, so the cells of `rows` decide.
+    fn list_employee_indexes(&self, rows: &[&Row]) -> (Vec<usize>, Vec<usize>) {
+        let is_number =
+            |text: &str| text.contains(char::is_numeric) && !text.contains(char::is_whitespace);
+        (0..self.has_numbers.len())
+            .filter(|&index| ![self.address_index, self.amount_index].contains(&index))
+            .filter(|&index| self.classify_column(index) == HeaderKind::Person)
+            .partition(|&index| {
+                let texts = rows.iter().map(|row| row.get_cell(index).text.as_str());
+                !is_name_header(self.get_label(index))
+                    && 2 * texts.filter(|text| is_number(text)).count() > rows.len()
+            })
+    }
+
     fn select_only(
         &self,
         role: &'static str,
@@ -178,6 +196,8 @@ pub(crate) fn find_columns<'a>(
         address_index: 0,
         amount_index: 0,
         memo_index: None,
+        name_indexes: Vec::new(),
+        number_index: None,
         amount_candidates: None,
         has_numbers: (column_indexes.clone())
             .map(|index| {
@@ -218,6 +238,16 @@ pub(crate) fn find_columns<'a>(
         Some(name) => find_named(&columns, "amount", name)?,
         None => columns.select_amount(column_count, &address_rows)?,
     };
+    let (mut number_indexes, mut name_indexes) = columns.list_employee_indexes(&address_rows);
+    if let Some(name) = &options.name_column {
+        name_indexes = vec![find_named(&columns, "name", name)?];
+        number_indexes.retain(|index| !name_indexes.contains(index));
+    }
+    if let Some(name) = &options.number_column {
+        number_indexes = vec![find_named(&columns, "number", name)?];
+        name_indexes.retain(|index| !number_indexes.contains(index));
+    }
+    (columns.name_indexes, columns.number_index) = (name_indexes, number_indexes.first().copied());
     for (role, name, index) in [
         ("address", &options.address_column, columns.address_index),
         ("amount", &options.amount_column, columns.amount_index),

@@ -12,8 +12,8 @@ use crate::{
     },
     error::PayrollFileError,
     headers::{
-        HeaderKind, is_harmless_header, is_note_header, is_remark_header, is_row_number_header,
-        is_selector_header,
+        HeaderKind, classify_header, is_harmless_header, is_note_header, is_remark_header,
+        is_row_number_header, is_selector_header,
     },
     margins::{Sums, check_margin},
     number::Number,
@@ -22,7 +22,7 @@ use crate::{
     remarks::is_harmless_remark,
     table::{Cell, CellKind, Row, Table, fold_label},
     words::{
-        EXCLUSION_NOTES, PAYSLIP_WORDS, UNIT_LABELS, WordList, has_date, has_reservation,
+        EXCLUSION_NOTES, PAYSLIP_WORDS, UNIT_LABELS, WordList, has_date, has_only_known_words,
         has_warning_word, list_words, states_plain_unit,
     },
 };
@@ -36,6 +36,9 @@ const WORKER_KINDS: WordList = WordList::new(
 );
 /// Marks the rows of a direct debit or of a journal.
 const DEBIT_MARKS: WordList = WordList::new("d dr db dbit soll débit debe 借");
+/// Without their numbers.
+const DEFAULT_SHEET_NAMES: WordList =
+    WordList::new("sheet tabelle feuil feuille hoja foglio planilha blad лист 工作表");
 const FLAG_VALUES: WordList = WordList::new("yes y true x ja oui sí si 是");
 /// What a status, type or method may be in every row.
 const DUE_VALUES: WordList = WordList::new(
@@ -127,7 +130,7 @@ pub(crate) fn list_doubts(
     for row in rows.totals.iter().filter(|row| {
         row.cells
             .iter()
-            .any(|cell| is_text(cell) && has_warning_word(&cell.text))
+            .any(|cell| is_text(cell) && !has_only_known_words(&cell.text))
     }) {
         doubts.push(Doubt::new(
             row,
@@ -140,6 +143,7 @@ pub(crate) fn list_doubts(
     for address_rows in rows.address_rows.list_shared() {
         doubts.extend(check_items(columns, address_rows));
     }
+    doubts.extend(check_sheet_name(table));
     doubts.extend(check_page_count(rows.skipped));
     doubts.extend(check_last_amount(table, columns, &rows.wages));
     doubts.extend(check_padding(columns, &rows.wages));
@@ -151,6 +155,18 @@ pub(crate) fn list_doubts(
     doubts.sort_by_key(|doubt| doubt.line);
     doubts.dedup_by_key(|doubt| doubt.line);
     Ok(doubts)
+}
+
+/// The name of a sheet is a title too.
+fn check_sheet_name(table: &Table) -> Option<Doubt> {
+    let name = table.sheet_name.as_deref()?;
+    let is_default = DEFAULT_SHEET_NAMES.contains(name.trim_end_matches(char::is_numeric));
+    (!is_default && !has_only_known_words(name)).then(|| {
+        let cause = format!(
+            "the sheet's name {name:?} is not understood, and may change what the amounts mean"
+        );
+        Doubt::new(&table.rows[0], cause)
+    })
 }
 
 /// Omits page numbers. Keeps symbols, because `($)` and `(¥)` label different tables.
@@ -234,11 +250,7 @@ fn check_column(columns: &Columns, index: usize, wages: &[&Row]) -> Option<Doubt
     };
     let is_excluded = |row: &&&Row| EXCLUSION_NOTES.contains(&row.get_cell(index).text);
     if is_note_header(label) || Some(index) == columns.memo_index {
-        // A remark on every wage singles out none, like a title.
-        let is_constant = wages.len() > 1
-            && (wages.iter()).all(|row| row.get_cell(index) == wages[0].get_cell(index));
-        let is_remark =
-            is_remark_header(label) && Some(index) != columns.memo_index && !is_constant;
+        let is_remark = is_remark_header(label) && Some(index) != columns.memo_index;
         let mut checked_texts = HashSet::new();
         return (wages.iter())
             .filter(|row| checked_texts.insert(&row.get_cell(index).text))
@@ -265,23 +277,30 @@ fn check_column(columns: &Columns, index: usize, wages: &[&Row]) -> Option<Doubt
         .find(|row| row.get_cell(index).fold_case() != first_text)
     else {
         let is_other_unit = UNIT_LABELS.matches_part(label) && !states_plain_unit(&first_cell.text);
-        let has_warning = is_text(first_cell)
-            && (has_warning_word(&first_cell.text)
-                || has_reservation(&first_cell.text) && !is_selector);
         let is_debit = DEBIT_MARKS.contains(&first_cell.text);
-        let is_known =
-            |word: &String| DUE_VALUES.remove_from(word).is_empty() || states_plain_unit(word);
-        // "State" is more often a part of an address.
-        let is_unknown_status = is_selector
-            && is_text(first_cell)
-            && fold_label(label) != "state"
-            && !list_words(&first_cell.text).iter().all(is_known);
-        return (is_other_unit
-            || has_warning
-            || is_debit
-            || is_unknown_status
-            || is_excluded(&&wages[0]))
-        .then(|| build_doubt(wages[0], ""));
+        let is_known = |word: &String| {
+            [DUE_VALUES, WORKER_KINDS]
+                .iter()
+                .any(|list| list.remove_from(word).is_empty())
+                || states_plain_unit(word)
+        };
+        // Text in every row, or a header without cells, is a title. "State" is a part of an address.
+        let is_unknown_title = match first_cell.text.is_empty() {
+            true => {
+                !is_selector
+                    && classify_header(label) == HeaderKind::Unknown
+                    && !has_only_known_words(label)
+            }
+            false => {
+                is_text(first_cell)
+                    && !first_cell.contains_address()
+                    && (fold_label(label) != "state" || has_warning_word(&first_cell.text))
+                    && !list_words(&first_cell.text).iter().all(is_known)
+                    && (is_selector || !has_only_known_words(&first_cell.text))
+            }
+        };
+        return (is_other_unit || is_debit || is_unknown_title || is_excluded(&&wages[0]))
+            .then(|| build_doubt(wages[0], ""));
     };
     let cells = wages.iter().map(|row| row.get_cell(index));
     let describes_worker = |cell: &Cell| {

@@ -176,7 +176,7 @@ pub(crate) fn classify_header(text: &str) -> HeaderKind {
     }
 }
 
-fn is_name_header(text: &str) -> bool {
+pub(crate) fn is_name_header(text: &str) -> bool {
     let is_known = |word: &String| {
         NAME_FILLERS
             .remove_from(&NAME_WORDS.remove_from(word))

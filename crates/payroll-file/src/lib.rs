@@ -47,6 +47,10 @@ pub struct ReadOptions {
     pub amount_column: Option<String>,
     /// Without it, no memo is sent.
     pub memo_column: Option<String>,
+    /// The default is every column whose header denotes a name.
+    pub name_column: Option<String>,
+    /// The column of employee numbers. The default is the first whose header and cells denote one.
+    pub number_column: Option<String>,
     pub decimal_separator: Option<DecimalSeparator>,
     /// The name of a workbook's sheet.
     pub sheet: Option<String>,
@@ -67,6 +71,10 @@ pub struct PayrollRow<P> {
     /// In minor units; never 0.
     pub amount: u64,
     pub memo: Memo,
+    /// Empty if the file has none.
+    pub employee_name: String,
+    /// Empty if the file has none.
+    pub employee_number: String,
 }
 
 /// A validated payroll.
@@ -87,6 +95,8 @@ pub struct Reading {
     pub encoding: Option<&'static str>,
     /// The letter and header of the column that the amounts were read from.
     pub amount_column: String,
+    /// The letters and headers of the columns with the employees' numbers and names.
+    pub employee_columns: Vec<String>,
     /// The first memo that depends on the encoding, or else the first memo.
     pub sample_memo: Option<String>,
     /// The lines that were read as totals and not paid.
@@ -95,7 +105,7 @@ pub struct Reading {
     pub skipped_rows: Vec<SkippedRow>,
     /// For each address that several rows pay, their line numbers.
     pub shared_address_line_numbers: Vec<Vec<u64>>,
-    /// Unless it is empty, only a control total or a person may confirm the file.
+    /// Unless it is empty, only a control total or a person's approval may confirm the file.
     pub doubts: Vec<Doubt>,
 }
 
@@ -118,6 +128,13 @@ impl fmt::Display for Reading {
             write!(formatter, " of a file in {encoding}")?;
         }
         writeln!(formatter)?;
+        match self.employee_columns.join(", ").as_str() {
+            "" => writeln!(
+                formatter,
+                "Names:   none, so a changed address is not detected; see --name-column"
+            )?,
+            columns => writeln!(formatter, "Names:   column {columns}")?,
+        }
         if let Some(memo) = &self.sample_memo {
             writeln!(formatter, "Memos:   such as {memo:?}")?;
         }

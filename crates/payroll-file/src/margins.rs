@@ -9,13 +9,12 @@ use crate::{
     error::{PayrollFileError, RowError},
     headers::is_selector_header,
     number::{DecimalSeparator, Number},
-    numerals::parse_financial_numerals,
+    numerals::{is_financial_numeral, parse_financial_numerals},
     table::{Cell, CellKind, Row},
     totals::{is_totals_label, is_totals_word},
     words::{
-        DEDUCTION_WORDS, HARMLESS_LABELS, MONTHS, SIGNATURE_FILLERS, UNIT_LABELS, WordList,
-        has_date, has_qualified_currency, has_reservation, has_warning_word, is_ideographic,
-        list_words, states_plain_unit,
+        DEDUCTION_WORDS, HARMLESS_LABELS, UNIT_LABELS, WordList, has_date, has_only_known_words,
+        has_warning_word, list_words, states_plain_unit,
     },
 };
 
@@ -23,15 +22,6 @@ use crate::{
 const SUM_WORDS: WordList = WordList::new(
     "grand batch control amount net pay payroll wages payments due to of 总金额 金额 实发 工资",
 );
-const NAME_PREPOSITIONS: WordList = WordList::new("by on von durch par à por");
-/// Labels whose value is a person's name.
-const SIGNER_LABELS: WordList = WordList::new(
-    "by approved approver prepared preparer checked reviewed signed signature geprüft genehmigt freigegeben \
-     unterschrift par visa por 制表 审核 审批 批准 复核",
-);
-/// The most words of a name, as in "Dr. Ana Maria Ruiz".
-const MAX_NAME_WORD_COUNT: usize = 4;
-const MAX_NAME_IDEOGRAPH_COUNT: usize = 4;
 const SUM_LABELS: WordList = WordList::new("总金额 總金額 总额");
 const COUNT_LABELS: WordList = WordList::new(
     "count rows records employees workers headcount anzahl nombre empleados trabajadores 笔数 人数",
@@ -171,120 +161,39 @@ fn has_unknown_number(cell: &Cell, sums: Sums) -> bool {
         })
 }
 
-fn is_harmless(entry: &Entry, sums: Sums, allows_titles: bool) -> bool {
-    let Entry { label, value, .. } = entry;
-    let text = format!("{label} {}", value.text);
-    let is_number = Number::from_cell(value).is_some();
-    if has_warning_word(label)
-        || has_reservation(&text)
-            && parse_financial_numerals(&value.text).is_none()
-            && !is_sum_label(label)
-        || SIGNER_LABELS.matches_part(label) && !is_signature(&value.text)
-        || parse_financial_numerals(&value.text).is_some_and(|stated| stated != sums.total)
-        || !is_number && has_warning_word(&value.text)
-        || is_selector_header(label) && !UNIT_LABELS.matches_part(label)
-    {
+fn is_harmless(Entry { label, value, .. }: &Entry, sums: Sums) -> bool {
+    let is_known = |text: &str| has_only_known_words(text) || is_sum_label(text);
+    if !is_known(label) || has_warning_word(label) {
         return false;
     }
-    if parse_financial_numerals(&value.text).is_some() && HARMLESS_LABELS.matches_part(&value.text)
-    {
-        return true;
+    if let Some(stated) = parse_financial_numerals(&value.text) {
+        return stated == sums.total && is_known(&value.text.replace(is_financial_numeral, " "));
     }
-    if HARMLESS_LABELS.matches_part(label)
-        && !COUNT_LABELS.matches_part(label)
-        && !is_totals_label(&Cell::from_text(label))
-    {
-        // An organization's label can contain that of a unit.
-        let rest = list_words(&text)
+    if Number::from_cell(value).is_none() && value.kind == CellKind::Text {
+        let is_unit = UNIT_LABELS.matches_part(label) && !HARMLESS_LABELS.matches_part(label);
+        return is_known(&value.text)
+            && !has_warning_word(&value.text)
+            && !has_unknown_number(value, sums)
+            && (!is_unit || states_plain_unit(&value.text));
+    }
+    let is_identifier = HARMLESS_LABELS.matches_part(label)
+        && ![COUNT_LABELS, UNIT_LABELS]
             .iter()
-            .map(|word| HARMLESS_LABELS.remove_from(word))
-            .collect::<Vec<_>>()
-            .join(" ");
-        return !UNIT_LABELS.matches_part(&rest) || states_plain_unit(&rest);
-    }
-    if UNIT_LABELS.matches_part(&text) {
-        return states_plain_unit(&text);
-    }
-    if is_number || value.kind != CellKind::Text {
-        let is_date = value.kind == CellKind::NonMonetaryNumber
-            || has_date(&value.text) && !is_known_label(label);
-        return sums.is_total(value) || sums.is_row_count(value) || is_date;
-    }
-    if has_unknown_number(value, sums) {
-        return false;
-    }
-    let words = list_words(&value.text);
-    let is_date = words.iter().all(|word| {
-        has_date(word) || word.starts_with(|character: char| character.is_ascii_digit())
-    });
-    match (label.is_empty(), allows_titles) {
-        (_, true) if has_qualified_currency(&text) => false,
-        (true, true) => true,
-        (false, true) => has_date(&value.text) || is_sum_label(label),
-        // A signature line has no colon, and a totals label may lack its value.
-        (true, false) => {
-            is_date
-                || HARMLESS_LABELS.contains(&value.text)
-                || is_sum_label(&value.text)
-                || is_signature_line(&value.text)
-        }
-        (false, false) => is_sum_label(label) || is_date && !words.is_empty(),
-    }
+            .any(|labels| labels.matches_part(label))
+        && !is_totals_label(&Cell::from_text(label));
+    let is_date = value.kind == CellKind::NonMonetaryNumber
+        || has_date(&value.text) && !is_known_label(label);
+    is_identifier
+        || !UNIT_LABELS.matches_part(label)
+            && (sums.is_total(value) || sums.is_row_count(value) || is_date)
 }
 
-/// Finds "Prepared by Ana Li", "Erstellt am 31.01.2027" and "制表人".
-fn is_signature_line(text: &str) -> bool {
-    let words = &list_words(text)[..];
-    let introduces_name = matches!(words, [first, second, ..]
-        if HARMLESS_LABELS.contains(first) && NAME_PREPOSITIONS.contains(second));
-    // "Hamburg, den 31.01.2027" names the place of a signature.
-    let is_place_and_date = matches!(words, [_, article, day, .., year]
-        if ["den", "le"].contains(&article.as_str()) && day.parse::<u8>().is_ok() && has_date(year));
-    introduces_name && is_signature(text)
-        || is_place_and_date
-        || words.iter().all(|word| is_known_word(word))
-}
-
-/// Accepts a word of a signature line other than a name: a label, a role, a filler or a part of a date.
-fn is_known_word(word: &str) -> bool {
-    let rest = SIGNATURE_FILLERS.remove_from(&HARMLESS_LABELS.remove_from(word));
-    (MONTHS.remove_from(&rest).chars())
-        .all(|character| character.is_ascii_digit() || "年月日".contains(character))
-}
-
-/// Tells whether the unknown words of `text` can be one name. A further phrase is a remark.
-fn is_signature(text: &str) -> bool {
-    let text: String = text.nfkc().collect();
-    let phrases = (text.split(" - ")).flat_map(|part| part.split([';', '(', '–', '—', '!', '。']));
-    let mut names = phrases
-        .map(|phrase| {
-            Vec::from_iter(
-                list_words(phrase)
-                    .into_iter()
-                    .filter(|word| !is_known_word(word) && !NAME_PREPOSITIONS.contains(word)),
-            )
-        })
-        .filter(|words| !words.is_empty());
-    let is_name = |words: Vec<String>| match is_ideographic(&words[0]) {
-        true => {
-            SIGNATURE_FILLERS
-                .remove_from(&HARMLESS_LABELS.remove_from(&words.concat()))
-                .chars()
-                .count()
-                <= MAX_NAME_IDEOGRAPH_COUNT
-        }
-        false => words.len() <= MAX_NAME_WORD_COUNT,
-    };
-    names.next().is_none_or(is_name) && names.next().is_none()
-}
-
-/// Returns the doubts about `rows`. Text that has no label is a title if `allows_titles`, and otherwise
-/// a remark that may concern the wages.
+/// Returns the doubts about `rows`, which are above the header if `is_preamble`.
 pub(crate) fn check_margin(
     rows: &[&Row],
     columns: &Columns,
     sums: Sums,
-    allows_titles: bool,
+    is_preamble: bool,
 ) -> Result<Vec<Doubt>, PayrollFileError> {
     let mut doubts = Vec::new();
     for (index, row) in rows.iter().enumerate() {
@@ -292,17 +201,14 @@ pub(crate) fn check_margin(
         let has_total = entries.iter().any(|entry| sums.is_total(&entry.value));
         // A column's own total, and the label of a group of columns such as "Deductions", are not about the wages.
         entries.retain(|entry| {
-            let is_group_label = allows_titles
+            let is_group_label = is_preamble
                 && entry.label.is_empty()
                 && entry.column_index > 0
                 && index + 1 == rows.len()
                 && DEDUCTION_WORDS.matches_part(&entry.value.text);
             !(columns.holds_other_numbers(entry.column_index) && (has_total || is_group_label))
         });
-        for entry in entries
-            .iter()
-            .filter(|entry| !is_harmless(entry, sums, allows_titles))
-        {
+        for entry in entries.iter().filter(|entry| !is_harmless(entry, sums)) {
             if let Some(&stated) = list_readings(&entry.value).first()
                 && is_sum_label(&entry.label)
                 && !has_total
@@ -314,7 +220,7 @@ pub(crate) fn check_margin(
             doubts.push(Doubt::new(
                 row,
                 format!(
-                    "the text {:?} may change what the amounts mean",
+                    "the text {:?} is not understood, and may change what the amounts mean",
                     row.summarize()
                 ),
             ));

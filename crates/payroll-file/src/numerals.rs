@@ -9,6 +9,11 @@ fn parse_digit(character: char) -> Option<u64> {
     Some(index as u64)
 }
 
+/// Accepts a digit, a unit, and the mark that ends a whole amount.
+pub(crate) fn is_financial_numeral(character: char) -> bool {
+    parse_digit(character).is_some() || "拾佰仟亿億万萬元圆圓角分整正".contains(character)
+}
+
 /// Returns the value in minor units of the first amount such as `贰仟玖佰叁拾元伍角` in `text`.
 pub(crate) fn parse_financial_numerals(text: &str) -> Option<u64> {
     let start = text.find(|character| parse_digit(character).is_some() || character == '拾')?;

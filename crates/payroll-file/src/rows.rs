@@ -134,6 +134,12 @@ pub(crate) fn read_rows<P>(
     })
 }
 
+fn join_cells(row: &Row, column_indexes: &[usize]) -> String {
+    let words =
+        (column_indexes.iter()).flat_map(|&index| row.get_cell(index).text.split_whitespace());
+    words.collect::<Vec<_>>().join(" ")
+}
+
 fn format_cell_reference(row: &Row, column_index: usize) -> String {
     format!("{}{}", format_column_letters(column_index), row.line_number)
 }
@@ -164,6 +170,13 @@ impl<'a, P> RowReader<'a, P> {
             sheet: table.sheet_name.clone(),
             encoding: table.encoding.map(|encoding| encoding.name()),
             amount_column: self.columns.describe_column(self.columns.amount_index),
+            employee_columns: (self
+                .columns
+                .number_index
+                .iter()
+                .chain(&self.columns.name_indexes))
+            .map(|&index| self.columns.describe_column(index))
+            .collect(),
             sample_memo: memos
                 .filter(|memo| !memo.is_empty())
                 .min_by_key(|memo| memo.is_ascii()),
@@ -327,6 +340,8 @@ impl<'a, P> RowReader<'a, P> {
             payee,
             amount,
             memo,
+            employee_name: join_cells(row, &self.columns.name_indexes),
+            employee_number: join_cells(row, self.columns.number_index.as_slice()),
         });
         Ok(())
     }

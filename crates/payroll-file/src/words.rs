@@ -1,11 +1,11 @@
 //! The words that the reader knows outside the table's addresses and amounts.
 //!
 //! The lists of harmless words may grow. No list of dangerous words is complete, so
-//! [`has_warning_word`] and [`has_reservation`] can only demand a control total, and never make a file acceptable.
+//! [`has_warning_word`] can only demand a control total, and never make a file acceptable.
 
 use unicode_normalization::UnicodeNormalization;
 
-use crate::{number::is_currency_label, table::fold_label};
+use crate::{number::is_currency_label, table::fold_label, totals::is_totals_word};
 
 /// Folded words or phrases, separated by spaces.
 #[derive(Clone, Copy)]
@@ -18,18 +18,15 @@ const SCALE_WORDS: WordList = WordList(
     "cent cents centimes centavos pence fen paise kobo minor 分 角 \
      000s hundreds thousand thousands lakhs millions teur tsd 百元 千元 万元 萬元",
 );
-/// Negates the text around it, or describes a document that is not an order to pay one period.
-const RESERVATION_WORDS: WordList = WordList(
-    "not don never except excluding only draft preliminary provisional proposed proposal preview test sample \
-     example template estimate estimated forecast budget simulation unapproved awaiting pending rejected void \
-     cancelled canceled superseded obsolete hold already cash paidon annual annualized yearly annum ytd \
-     todate cumulative \
-     nicht kein keine außer nur entwurf vorläufig probeabrechnung muster storniert bereits jahresgehälter \
-     jahresgehalt jahreslohn kumuliert \
-     pas sauf brouillon provisoire prévisionnel annulé déjà annuel annuels annuelle annuelles cumul cumulé \
-     nopagar excepto salvo borrador preliminar prueba anulado anulada pendiente anual anuales acumulado \
-     请勿 請勿 不要 不发 不予 暂不 暂缓 除外 草稿 初稿 草案 测试 測試 样表 模板 预算 测算 试算 作废 待审 未审 已发 年薪 全年 累计",
+/// Besides [`HARMLESS_LABELS`], the words of a title or a footer that says nothing about the amounts.
+const TITLE_WORDS: WordList = WordList(
+    "wage payslips payments payment register sheet list summary staff employee employees pay store workers for monthly weekly end \
+     count rows records headcount grand lohn löhne gehalt gehälter lohnliste gehaltsliste lohnabrechnung \
+     gehaltsabrechnung lohnjournal für anzahl von durch salaire salaires journal liste par à nómina nóminas \
+     sueldos salarios planilla por 工资 工資 薪资 薪資 发放 發放 明细 明細 员工 員工 笔数 人数 总金额 实发 表",
 );
+/// These of [`HARMLESS_LABELS`] change the meaning of a phrase, as in "Wages to date" and "No payment".
+const SOLITARY_LABELS: WordList = WordList("to from no year jahr année año vat");
 /// Marks a row that is not due, if a note has nothing else.
 pub(crate) const EXCLUSION_NOTES: WordList = WordList(
     "cancelled canceled void voided hold onhold withheld donotpay paid alreadypaid cash paidincash \
@@ -61,7 +58,7 @@ pub(crate) const HARMLESS_LABELS: WordList = WordList(
      名称 组长 理事长 专管员 劳资 厂长 店长 校长 主任",
 );
 /// May stand between the labels of a signature line, as in "Firma y sello de la empresa".
-pub(crate) const SIGNATURE_FILLERS: WordList = WordList(
+const SIGNATURE_FILLERS: WordList = WordList(
     "and of the on at by finance financial hr general managing chief name stamp und am um den der des \
      et du de la le l paie bon pour paiement y el del vo bo 人 总 總 单位",
 );
@@ -76,12 +73,8 @@ const UNIT_FILLERS: WordList = WordList(
 );
 const CURRENCY_NAMES: WordList = WordList(
     "yuan euro euros dollar dollars pound pounds franc francs franken rupees shillings pesos naira \
-     人民币元 元人民币 人民幣 新台幣",
+     人民币 人民币元 元人民币 人民幣 新台幣",
 );
-const CURRENCY_COUNTRIES: WordList =
-    WordList("us canadian australian singapore british swiss indian kenyan mexican");
-/// In Chinese, the label of a unit also introduces an organization.
-const ORGANIZATION_SUFFIXES: WordList = WordList("公司 合作社 集团 中心 学校 医院 厂 店 局");
 pub(crate) const MONTHS: WordList = WordList(
     "january february march april may june july august september october november december \
      jan feb mar apr jun jul aug sep sept oct nov dec januar februar märz mai juni juli oktober dezember \
@@ -152,15 +145,41 @@ pub(crate) fn has_warning_word(text: &str) -> bool {
         || text.split(is_separator).any(is_thousands)
 }
 
-/// Finds a sign that the text outside the table withholds the payment, or limits it to some rows.
-pub(crate) fn has_reservation(text: &str) -> bool {
-    RESERVATION_WORDS.matches_part(text)
+/// Tells whether the reader knows every word of `text`, which is neither a wage nor a header.
+///
+/// An unknown word may name a business, but also a draft, a unit or a deduction.
+pub(crate) fn has_only_known_words(text: &str) -> bool {
+    let is_known = |word: &String| {
+        let lists = [
+            HARMLESS_LABELS,
+            TITLE_WORDS,
+            SIGNATURE_FILLERS,
+            MONTHS,
+            UNIT_FILLERS,
+            UNIT_LABELS,
+        ];
+        let rest = (lists.iter()).fold(word.clone(), |rest, list| list.remove_from(&rest));
+        let is_numeric = |character: char| {
+            character.is_ascii_digit() || "〇一二三四五六七八九十年月日份".contains(character)
+        };
+        !SOLITARY_LABELS.contains(word)
+            && (rest.chars().all(is_numeric)
+                || is_totals_word(&rest)
+                || is_currency_word(&rest)
+                || is_currency_word(word))
+    };
+    HARMLESS_LABELS.contains(text) || list_words(text).iter().all(is_known)
+}
+
+/// `word` must be folded.
+fn is_currency_word(word: &str) -> bool {
+    is_currency_label(word)
+        || is_currency_label(&word.to_uppercase())
+        || CURRENCY_NAMES.contains(word)
 }
 
 /// Tells whether `text` names nothing but a currency or a period, as in "All amounts in EUR" and "单位：元".
 pub(crate) fn states_plain_unit(text: &str) -> bool {
-    let is_organization =
-        |word: &str| (ORGANIZATION_SUFFIXES.0.split(' ')).any(|suffix| word.ends_with(suffix));
     list_words(text).iter().all(|word| {
         let rest = MONTHS.remove_from(&UNIT_FILLERS.remove_from(&UNIT_LABELS.remove_from(word)));
         rest.is_empty()
@@ -168,33 +187,8 @@ pub(crate) fn states_plain_unit(text: &str) -> bool {
                 && rest
                     .chars()
                     .all(|character| character.is_ascii_digit() || "年月日份".contains(character))
-            || is_currency_label(&rest)
-            || is_currency_label(&rest.to_uppercase())
-            || CURRENCY_NAMES.contains(&rest)
-            || is_organization(&rest)
+            || is_currency_word(&rest)
     })
-}
-
-/// Finds a currency with an unknown qualifier, which may be a multiple, as in "k€" and "en miles de pesos".
-pub(crate) fn has_qualified_currency(text: &str) -> bool {
-    let is_currency = |word: &str| is_currency_label(word) || CURRENCY_NAMES.contains(word);
-    // `MX$` names a country.
-    let has_prefix = |word: &str| {
-        (word.strip_prefix(['k', 'K', 'M', 'T']))
-            .is_some_and(|rest| is_currency(rest) && !(rest.len() == 2 && rest.ends_with('$')))
-    };
-    let text = text.replace('(', " in ");
-    let words: Vec<_> = text
-        .split(|character: char| character.is_whitespace() || "'’.,)".contains(character))
-        .filter(|word| !["", "of", "de", "d"].contains(word))
-        .collect();
-    words.iter().any(|word| has_prefix(word))
-        || words.windows(3).any(|words| {
-            ["in", "en"].contains(&words[0].to_lowercase().as_str())
-                && is_currency(words[2])
-                && !states_plain_unit(words[1])
-                && !CURRENCY_COUNTRIES.contains(words[1])
-        })
 }
 
 fn is_year(digits: &str) -> bool {

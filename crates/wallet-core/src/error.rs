@@ -406,8 +406,22 @@ pub enum WalletError {
     MoveIncomplete,
     #[error("a payroll is running in this wallet; wait for it to end")]
     PayrollInProgress,
-    #[error("the file needs a control total because of line {line_number}; nothing was paid")]
+    #[error(
+        "the payroll needs a control total or an approval because of line {line_number}; nothing was paid"
+    )]
     TotalRequired { line_number: u64 },
+    #[error(
+        "the payroll needs an approval because the employee on line {line_number} has a new address; nothing was paid"
+    )]
+    ReviewRequired { line_number: u64 },
+    #[error(
+        "the id, addresses, amounts or memos differ from those of the approved plan_digest={approved_digest}; nothing was paid"
+    )]
+    PlanNotApproved {
+        approved_digest: crate::revision::PlanDigest,
+    },
+    #[error("the wages do not sum to the control total; nothing was paid")]
+    TotalMismatch,
     #[error("the payroll did not end within timeout={timeout:?}")]
     PayrollTimeout { timeout: Duration },
     #[error("{}", join_messages(errors))]

@@ -11,7 +11,7 @@ use crate::{
     receipt::ReceiptNumber,
     spreadsheet::{escape_text, format_csv},
     status::{Direction, PaymentKind, PaymentStatus},
-    store::{HistoryQuery, Store},
+    store::{Employee, HistoryQuery, Store},
 };
 
 /// A [`crate::Payment`] in text form. The fields are the keys of its JSON form.
@@ -44,6 +44,9 @@ pub struct HistoryEntry {
     pub receipt: Option<ReceiptNumber>,
     /// The receipt number of the sale or purchase that this payment returns, in part or in full.
     pub return_of: Option<ReceiptNumber>,
+    /// The payee of a wage, if this directory has read its file.
+    #[serde(flatten)]
+    pub employee: Employee,
     pub height: Option<u64>,
     pub timestamp_ms: u64,
 }
@@ -93,6 +96,7 @@ pub(crate) fn build_entries(
             sequence,
             receipt: payment.receipt(),
             return_of: store.find_returned_receipt(&payment)?,
+            employee: store.read_employee(&payment)?,
             till: payment.address().and_then(find_till_name),
             id: payment.id.to_string(),
             part_index: payment.part_index,
@@ -133,6 +137,8 @@ pub fn format_history_csv(entries: &[HistoryEntry]) -> Vec<u8> {
         "till",
         "receipt",
         "return_of",
+        "employee_number",
+        "employee_name",
     ];
     let format_receipt = |receipt: Option<ReceiptNumber>| {
         receipt.map_or_else(String::new, |number| number.to_string())
@@ -153,6 +159,8 @@ pub fn format_history_csv(entries: &[HistoryEntry]) -> Vec<u8> {
             escape_text(entry.till.as_deref().unwrap_or_default()),
             format_receipt(entry.receipt),
             format_receipt(entry.return_of),
+            entry.employee.format_number_cell(),
+            escape_text(&entry.employee.name),
         ]
     });
     format_csv(header, rows)

@@ -82,7 +82,10 @@ pub mod types {
         lookup::PaymentLookup,
         moves::{IncomeSource, MoveReport, Moves, RefundedWages, RepaidWage},
         payment::{Balance, Payee, Payment},
-        payroll::{PayrollPlan, PayrollRevision, UnpaidWage, Wage, WageResult, format_payroll_csv},
+        payroll::{
+            ChangedAddress, Outlier, PayrollControl, PayrollPlan, PayrollReview, PayrollRevision,
+            ReviewedWage, UnpaidWage, Wage, WageResult, format_payroll_csv,
+        },
         plan::{Operation, PaymentRequest, generate_payment_id},
         platform::Callback,
         receipt::ReceiptNumber,
@@ -99,7 +102,10 @@ pub mod types {
             WaitTarget,
         },
         status::{Direction, Outcome, PaymentKind, PaymentState, PaymentStatus, RequestStatus},
-        store::{ChainLag, Finality, HistoryQuery, Lifetime, MoveState, PartSelector, SyncState},
+        store::{
+            ChainLag, Employee, Finality, HistoryQuery, Lifetime, MoveState, PartSelector,
+            SyncState,
+        },
         tills::{TillEntry, Tills},
     };
 }

@@ -1,6 +1,6 @@
 //! Rules LOCK-6 and LOCK-11: what a payroll writes to the ledger besides its wages.
 
-use std::fmt;
+use std::{fmt, str::FromStr};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Serialize, Serializer};
@@ -12,7 +12,7 @@ use shardnote_protocol::{
     text::{Memo, PaymentId},
 };
 
-use crate::account::Account;
+use crate::{account::Account, error::WalletError};
 
 /// The part index in the payer record of a change output whose memo holds a [`PayrollRecord`].
 pub const RECORD_PART_INDEX: u32 = u32::MAX - 2;
@@ -76,6 +76,18 @@ impl PlanDigest {
 impl fmt::Display for PlanDigest {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.pad(&hex::encode(self.0))
+    }
+}
+
+impl FromStr for PlanDigest {
+    type Err = WalletError;
+
+    fn from_str(text: &str) -> Result<Self, WalletError> {
+        hex::FromHex::from_hex(text.trim()).map(Self).map_err(|_| {
+            WalletError::from_invalid_argument(
+                "expected the 32 hexadecimal digits of a plan_digest",
+            )
+        })
     }
 }
 

@@ -34,6 +34,7 @@ fn build_income(
         till: None,
         receipt: None,
         return_of: None,
+        employee: Default::default(),
         height: Some(height),
         timestamp_ms,
     }

@@ -18,14 +18,14 @@ use shardnote_command::{
 use shardnote_payroll_file::{Payroll, Reading};
 use shardnote_protocol::text::PaymentId;
 use shardnote_wallet::{
-    ErrorKind, PaymentOptions, PaymentState, PaymentStatus, PayrollPlan, Wage, Wallet, WalletError,
-    format_payroll_csv,
+    Employee, ErrorKind, PaymentOptions, PaymentState, PaymentStatus, PayrollControl, PayrollPlan,
+    PlanDigest, Wage, Wallet, WalletError, format_payroll_csv,
 };
 
 use super::{
     payments::{WaitArguments, describe_quote},
-    payroll_control::{Control, check_doubts, compare_with_previous_wages},
     payroll_file::FormatArguments,
+    payroll_review::{Control, check_unattended_run, describe_findings, summarize_review},
     progress::ProgressPrinter,
     results::{PayrollResult, build_report, describe_unpaid_wages, merge_json},
 };
@@ -37,12 +37,15 @@ pub(super) struct PayrollArguments {
     /// Names the pay period; each row is paid once under it [default: derived from the rows]
     #[arg(long, value_name = "KEY")]
     id: Option<PaymentId>,
-    /// Validate the file and print the summary, and pay nothing
+    /// Validate the file, compare it with the last payroll and print its plan_digest, and pay nothing
     #[arg(long = "dry-run")]
     is_dry_run: bool,
     /// Do not ask for confirmation
     #[arg(long = "yes", short = 'y')]
     is_confirmed: bool,
+    /// Pay without confirmation if the plan has this plan_digest, and otherwise pay nothing
+    #[arg(long = "approve", value_name = "DIGEST")]
+    approved_digest: Option<PlanDigest>,
     /// Pay refunded wages again, although later payments went to their addresses or had their amounts
     #[arg(long)]
     repay_refunded: bool,
@@ -70,15 +73,21 @@ impl PayrollArguments {
             Some(id) if !self.is_dry_run => Some(wallet.begin_payment(id).await?),
             _ => None,
         };
-        let control = match self.format.total {
-            Some(_) => Control::Total,
-            None if self.is_confirmed || self.is_dry_run => Control::None,
-            None => Control::Prompt,
+        let facts = PayrollControl {
+            approved_digest: self.approved_digest,
+            total: self.format.total,
+        };
+        let control = match (facts.approved_digest, facts.total) {
+            (Some(_), _) => Control::Approval,
+            (None, Some(_)) => Control::Total,
+            _ if self.is_confirmed || self.is_dry_run => Control::None,
+            _ => Control::Prompt,
         };
         let planning = plan_file(wallet, self.format, &self.file, self.id, &options);
         if self.is_dry_run {
-            let (_, result, reading) = planning.await?;
-            let text = describe_plan(&result, &reading) + "Dry run: nothing was paid.";
+            let (plan, result, reading) = planning.await?;
+            facts.check_plan(&plan)?;
+            let text = describe_plan(&result, &reading, true) + "Dry run: nothing was paid.";
             return Ok(Report::new(build_json(&result, &reading, control), text));
         }
         ensure!(!wallet.is_view_only(), WalletError::ViewOnly);
@@ -93,9 +102,12 @@ impl PayrollArguments {
             "--result={result_file:?} is the payroll file itself"
         );
         let planning = planning.await.and_then(|(plan, result, reading)| {
-            print_progress(describe_plan(&result, &reading).trim_end());
-            if self.is_confirmed {
-                check_doubts(&plan, &reading.doubts)?;
+            let is_unattended = self.is_confirmed || control == Control::Approval;
+            // The stderr of a script is a log, which must not hold names and wages.
+            let lists_employees = !is_unattended || io::stderr().is_terminal();
+            print_progress(describe_plan(&result, &reading, lists_employees).trim_end());
+            if is_unattended {
+                check_unattended_run(&facts, &plan, &reading.doubts)?;
             } else if plan.quote.transaction_count > 0 {
                 ask_for_confirmation()?;
             }
@@ -150,21 +162,20 @@ async fn plan_file(
     id: Option<PaymentId>,
     options: &PaymentOptions,
 ) -> Result<(PayrollPlan, PayrollResult, Reading)> {
-    let has_total = format.total.is_some();
-    let Payroll {
-        rows, mut reading, ..
-    } = format.read_file(file, wallet)?;
-    let wages = rows.iter().cloned().map(|row| Wage {
-        line_number: row.line_number,
-        payee: row.payee,
-        amount: row.amount,
-        memo: row.memo,
+    let Payroll { rows, reading, .. } = format.read_file(file, wallet)?;
+    let wages = rows.into_iter().map(|row| {
+        let wage = Wage {
+            line_number: row.line_number,
+            payee: row.payee,
+            amount: row.amount,
+            memo: row.memo,
+        };
+        let (name, number) = (row.employee_name, row.employee_number);
+        (wage, Employee { name, number })
     });
-    let plan = wallet.plan_payroll(id, wages.collect(), options).await?;
-    if !has_total && plan.saves_revision {
-        let doubt = compare_with_previous_wages(wallet, &plan, &rows, &reading).await?;
-        reading.doubts.extend(doubt);
-    }
+    let plan = wallet
+        .plan_named_payroll(id, wages.collect(), options)
+        .await?;
     let result = PayrollResult::read(wallet, &plan).await?;
     Ok((plan, result, reading))
 }
@@ -214,7 +225,7 @@ fn describe_result(result: &PayrollResult, result_file: &Path) -> String {
     text
 }
 
-fn describe_plan(plan: &PayrollResult, reading: &Reading) -> String {
+fn describe_plan(plan: &PayrollResult, reading: &Reading, lists_employees: bool) -> String {
     let row_count = plan.payments.len();
     let mut text = format!(
         "Payroll {}, {}revision {}\nFile:    {row_count} wages, total {}\n{reading}",
@@ -236,15 +247,14 @@ fn describe_plan(plan: &PayrollResult, reading: &Reading) -> String {
             "Amends:  revision {revision}{wage_count}; its unpaid wages that this file lacks will not be paid\n"
         );
     }
-    if plan.recurring_count > 0 {
-        let count = plan.recurring_count;
-        text += &format!(
-            "Note:    {count} wages equal those of a payroll with another id, and will be paid again\n"
-        );
+    if lists_employees {
+        text += &describe_findings(&plan.review);
     }
+    text += &summarize_review(&plan.review, plan.recurring_count);
     text += &describe_unpaid_wages(&plan.unpaid_wages, false);
     text + &format!(
-        "To pay:  {} wages, total {}; {}\n",
+        "Digest:  plan_digest {}\nTo pay:  {} wages, total {}; {}\n",
+        plan.plan_digest,
         plan.due_count,
         plan.due_total,
         describe_quote(plan.quote)

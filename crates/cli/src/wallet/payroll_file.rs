@@ -22,6 +22,12 @@ pub(super) struct FormatArguments {
     /// The header or letter of a column whose text each payee receives [default: none]
     #[arg(long, value_name = "COLUMN")]
     memo_column: Option<String>,
+    /// The header or letter of the column of names [default: detected]
+    #[arg(long, value_name = "COLUMN")]
+    name_column: Option<String>,
+    /// The header or letter of the column of employee numbers [default: detected]
+    #[arg(long, value_name = "COLUMN")]
+    number_column: Option<String>,
     /// What marks the decimal places: point or comma
     #[arg(long, value_name = "SEPARATOR", value_parser = parse_decimal_separator)]
     decimal_separator: Option<DecimalSeparator>,
@@ -65,6 +71,8 @@ impl FormatArguments {
             address_column: self.address_column,
             amount_column: self.amount_column,
             memo_column: self.memo_column,
+            name_column: self.name_column,
+            number_column: self.number_column,
             decimal_separator: self.decimal_separator,
             sheet: self.sheet,
             encoding: self.encoding,

@@ -8,8 +8,8 @@ use shardnote_command::output::{Report, describe_error, print_progress};
 use shardnote_protocol::{amount::Amount, text::PaymentId};
 use shardnote_wallet::{
     Balance, Direction, ErrorKind, Finality, Outcome, Payment, PaymentOutcome, PaymentState,
-    PaymentStatus, PayrollPlan, PayrollRevision, PlanDigest, Quote, ReceiptNumber, SyncState,
-    UnpaidWage, WageResult, Wallet, WalletError,
+    PaymentStatus, PayrollPlan, PayrollReview, PayrollRevision, PlanDigest, Quote, ReceiptNumber,
+    SyncState, UnpaidWage, WageResult, Wallet, WalletError,
 };
 use utoipa::ToSchema;
 
@@ -121,6 +121,7 @@ pub(super) struct PayrollResult {
     pub due_count: usize,
     pub due_total: Amount,
     pub recurring_count: usize,
+    pub review: PayrollReview,
     /// The refunded wages that are not among `payments`.
     pub unpaid_wages: Vec<UnpaidWage>,
     #[serde(flatten)]
@@ -398,6 +399,7 @@ impl PayrollResult {
             due_count: plan.due_count,
             due_total: plan.due_total,
             recurring_count: plan.recurring_count,
+            review: plan.review.clone(),
             unpaid_wages,
             quote: plan.quote,
             finality: Finality {

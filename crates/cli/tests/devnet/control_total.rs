@@ -21,20 +21,20 @@ fn a_doubtful_file_is_paid_only_with_its_total() {
         run_command(devnet.root.path(), &arguments, expects_success)
     };
     let result = run_payroll(
-        "Salarissen\nAccount,Amount\n@,1250",
+        "Wages January\nAccount,Amount\n@,1250",
         "--id january --yes",
         true,
     );
     assert_eq!(
         [&result["control"], &result["skipped_rows"][0]["text"]],
-        ["none", "Salarissen"]
+        ["none", "Wages January"]
     );
 
     let departments = "Account,Amount\nKitchen\n@,900";
     for (text, expected_cause) in [
         (
-            "Salarissen, duizenden\nAccount,Amount\n@,1.25",
-            "who last got 1250.00 would get 1.25",
+            "Utkast\nAccount,Amount\n@,1250",
+            "line 1: the text \"Utkast\" is not understood",
         ),
         (departments, "line 2: the row \"Kitchen\""),
     ] {

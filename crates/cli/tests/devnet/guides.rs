@@ -5,9 +5,15 @@ use std::{env, fs, path::Path, process::Command};
 use shardnote_devnet::WALLET_PASSPHRASE;
 
 use crate::{
+    employer_guide::check_employer_guide,
     shop_guide::check_shop_guide,
     support::{EXECUTABLE, TestDevnet, assert_error},
 };
+
+pub const KILL_SCRIPT: &str = concat!(
+    env!("CARGO_MANIFEST_DIR"),
+    "/tests/devnet/kill_and_repeat.sh"
+);
 
 /// Runs the blocks of `docs/FILE_NAME` in one shell, and returns its stdout.
 pub fn run_guide(devnet: &TestDevnet, file_name: &str, variables: &[(&str, &str)]) -> String {
@@ -44,20 +50,11 @@ pub fn run_guide(devnet: &TestDevnet, file_name: &str, variables: &[(&str, &str)
 #[test]
 fn employer_and_shop_guides_work() {
     let devnet = TestDevnet::start();
-    let read_file = |name| fs::read_to_string(devnet.root.path().join(name)).unwrap();
     let (ana, bo) = (
         devnet.create_wallet("customer", 0),
         devnet.create_wallet("bo", 1),
     );
-    let stdout = run_guide(&devnet, "employer.md", &[("ANA", &ana), ("BO", &bo)]);
-    assert!(stdout.contains("Memo:    January wage"), "{stdout}");
-    assert_eq!(devnet.fetch_balance("customer"), "1250.00");
-    assert_eq!(devnet.fetch_balance("bo"), "980.50");
-    assert_eq!(devnet.fetch_balance("accountant"), "7769.49");
-    assert_eq!(
-        read_file("books.csv").matches(",outgoing,private,").count(),
-        2
-    );
+    check_employer_guide(&devnet, &ana, &bo);
 
     check_shop_guide(&devnet, &bo);
 }

@@ -6,6 +6,7 @@ mod committee;
 mod control_total;
 mod demo;
 mod disks;
+mod employer_guide;
 mod exports;
 mod fixtures;
 mod genesis;

@@ -5,14 +5,9 @@ use std::{fs, process::Stdio};
 use serde_json::{Value, json};
 
 use crate::{
-    guides::run_guide,
+    guides::{KILL_SCRIPT, run_guide},
     support::{TestDevnet, build_command, run_command},
 };
-
-const KILL_SCRIPT: &str = concat!(
-    env!("CARGO_MANIFEST_DIR"),
-    "/tests/devnet/kill_and_repeat.sh"
-);
 
 fn parse_cents(amount: &Value) -> i64 {
     amount.as_str().unwrap().replace('.', "").parse().unwrap()

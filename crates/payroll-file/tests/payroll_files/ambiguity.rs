@@ -204,11 +204,13 @@ fn refuses_a_memo_whose_displayed_text_is_unknown() {
 
 #[test]
 fn reads_template_rows_named_subtotals_and_grouping_formats() {
+    let text = "Name,Account,Net pay\nx,@1,1234.50\ny,@2,987\n,,0\nTotal,,2221.50";
+    assert_text_result(text, None, None);
     for text in [
-        "Name,Account,Net pay\nx,@1,1234.50\ny,@2,987\n,,0\nTotal,,2221.50",
         "Name,Account,Net pay\nx,@1,1234.50\nKitchen Total,,1234.50\ny,@2,987\nTotal bar,,987",
+        "to,amount\n@1,1234.50\n@2,987\nYhteensä,2221.50",
     ] {
-        assert_text_result(text, None, None);
+        assert_wages_with_total(text, &EXPECTED);
     }
     for code in [
         r"[>=10000000]##\,##\,##\,##0.00;[>=100000]##\,##\,##0.00;##,##0.00",
@@ -364,7 +366,7 @@ fn refuses_an_amount_header_that_another_row_qualifies() {
     for (above, below) in [
         ("Payroll, January 2027", ""),
         ("Period:,January,,,", ""),
-        ("Acme,,,,January\n", ""),
+        ("Payroll,,,,January\n", ""),
         (",,,Deductions,", ""),
         (",,,,单位：元", ""),
         (",,,,Net pay", ",,EUR,EUR,(EUR)"),

@@ -1,7 +1,5 @@
 //! A file is paid without a control total only if everything in it is known to be harmless.
 
-use shardnote_protocol::amount::Amount;
-
 use super::*;
 
 const HEADER: &str = "Name,Account,Amount";
@@ -51,36 +49,33 @@ fn assert_total_is_required(line_number: u64, texts: impl IntoIterator<Item = St
 fn reads_ordinary_titles_and_footers_without_a_total() {
     let titles = [
         "Wages January",
-        "Salarissen januari",
-        "Acme Ltd\nPayroll: January 2027\nPay date:,2027-01-31\nCurrency,EUR",
-        "Acme Ltd: January 2027",
+        "Payroll: January 2027\nPay date:,2027-01-31\nCurrency,EUR",
         "Store 104 payroll, week 3",
         "Period,2027-01-01,to,2027-01-31",
-        "Generated: 2027-01-31 17:05 by Ana Li",
+        "Generated: 2027-01-31 17:05",
         "All amounts in EUR",
         "Total,,2221.50",
         "Employees: 2,Total: 2221.50",
         "总笔数,总金额\n2,2221.50",
-        "某某合作社2027年1月工资表\n编制单位：某某合作社,日期：2027年1月31日,单位：元",
-        "单位：上海某某有限公司北京分公司    2027年1月    金额单位：人民币元",
+        "2027年1月工资表\n日期：2027年1月31日,单位：元",
+        "2027年1月    金额单位：人民币元",
         "=====,=====",
     ];
     assert_ordinary(titles.map(|title| format!("{title}\n{HEADER}\n{WAGES}")));
     let footers = [
         "Total,2221.50",
         "Total: 2221.50\nCount: 2",
-        "Prepared by: Ana Li,Approved by: Bo Wu,Date: 31.01.2027",
-        "Prepared by,Ana Li\nSignature,________\nDate,",
-        "Prepared by Ana Li",
-        "制表人：张三    审核人：李四    批准：",
-        "制表：,张三,审核：,李四",
+        "Prepared by:,Approved by:,Date: 31.01.2027",
+        "Prepared by,\nSignature,________\nDate,",
+        "制表人：    审核人：    批准：",
+        "制表：,,审核：,",
         "合计（大写）：贰仟贰佰贰拾壹元伍角",
         "Amounts in euros\nPage 1 of 1\nEnd of report",
         "-----\n,,0",
     ];
     assert_ordinary(footers.map(|footer| format!("{HEADER}\n{WAGES}\n{footer}")));
-    let breaks = ["Page 2", "-----", HEADER, "Acme", "Subtotal,,1234.50"];
-    assert_ordinary(breaks.map(|row| format!("Acme\n{HEADER}\nx,@1,1234.50\n{row}\ny,@2,987")));
+    let breaks = ["Page 2", "-----", HEADER, "Wages", "Subtotal,,1234.50"];
+    assert_ordinary(breaks.map(|row| format!("Wages\n{HEADER}\nx,@1,1234.50\n{row}\ny,@2,987")));
 }
 
 #[test]
@@ -147,6 +142,14 @@ fn a_unit_or_a_remark_outside_the_table_requires_a_total() {
         "应发合计：2521.50",
         "Employees: 3",
         "Period: January (amounts in fils)",
+        "Utkast payroll January",
+        "Palkat tuhansina",
+        "Inhoudingen januari",
+        "Report: luonnos",
+        "Approved by: ei vielä",
+        "Wages to date",
+        "No payment",
+        "草稿公司",
     ];
     assert_total_is_required(1, remarks.map(|text| format!("{text}\n{HEADER}\n{WAGES}")));
     assert_total_is_required(4, remarks.map(|text| format!("{HEADER}\n{WAGES}\n{text}")));
@@ -227,6 +230,9 @@ fn a_column_that_may_exclude_a_row_requires_a_total() {
         ["Type", "Deduction"],
         ["Unit", "fils"],
         ["Status", "Cancelled"],
+        ["Tila", "Luonnos"],
+        ["Notes", "Utkast"],
+        ["Utkast", ""],
     ];
     assert_total_is_required(
         2,

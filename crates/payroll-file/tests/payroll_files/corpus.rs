@@ -11,17 +11,51 @@ fn list_files(corpus: &str) -> impl Iterator<Item = (&str, &str)> {
 }
 
 #[test]
-fn reads_ordinary_files_without_a_total() {
+fn reads_ordinary_files_with_their_total() {
     let expected = [(1, 125_000), (2, 98_050), (3, 70_000)];
-    let mut failures = Vec::new();
+    for (_, text) in list_files(include_str!("ordinary_files.txt")) {
+        assert_wages_with_total(text, &expected[..text.matches('@').count()]);
+    }
+}
+
+/// The word is Swedish for a draft, and stands for any that no list holds.
+#[test]
+fn an_unknown_word_on_any_line_outside_the_table_requires_a_total() {
+    let mut checked_count = 0;
     for (name, text) in list_files(include_str!("ordinary_files.txt")) {
-        let mut result = read_text(text);
-        result.iter_mut().for_each(|wages| wages.sort());
-        if result.as_deref() != Ok(&expected[..text.matches('@').count()]) {
-            failures.push((name, result));
+        let read = |text: &str| {
+            read_payroll(
+                expand_addresses(text).as_bytes(),
+                &ReadOptions::default(),
+                |_| Ok(()),
+            )
+        };
+        let reading = read(text).unwrap().reading;
+        let line_numbers =
+            (reading.skipped_rows.iter().map(|row| row.line)).chain(reading.totals_line_numbers);
+        for line_number in line_numbers {
+            let mut lines: Vec<_> = text.lines().map(String::from).collect();
+            lines[line_number as usize - 1].insert_str(0, "utkast ");
+            let has_doubt = read(&(lines.join("\n") + "\n")).map_or(true, |payroll| {
+                (payroll.reading.doubts.iter()).any(|doubt| doubt.line == line_number)
+            });
+            assert!(has_doubt, "{name}: {}", lines[line_number as usize - 1]);
+            checked_count += 1;
         }
     }
-    assert!(failures.is_empty(), "{failures:#?}");
+    assert!(checked_count > 100, "{checked_count}");
+}
+
+#[test]
+fn the_name_of_a_sheet_is_a_title() {
+    for (name, expected) in [
+        ("Tabelle1", None),
+        ("January 2027", None),
+        ("Utkast", Some("the sheet's name")),
+    ] {
+        let result = read_sheet(|_| {}, ["name=\"Sheet1\"", &format!("name=\"{name}\"")]);
+        assert_result(result, expected);
+    }
 }
 
 #[test]

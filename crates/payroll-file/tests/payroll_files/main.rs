@@ -3,6 +3,7 @@
 mod ambiguity;
 mod control;
 mod corpus;
+mod employees;
 mod units;
 
 use std::io::{Cursor, Read, Write};
@@ -11,6 +12,7 @@ use rust_xlsxwriter::{Format, Formula, Workbook, Worksheet};
 use shardnote_payroll_file::{
     DecimalSeparator, MAX_ROW_COUNT, PayrollFileError, ReadOptions, read_payroll,
 };
+use shardnote_protocol::amount::Amount;
 
 const EXPECTED: [(u8, u64); 2] = [(1, 123_450), (2, 98_700)];
 
@@ -45,6 +47,17 @@ fn read_text(text: &str) -> Result<Vec<(u8, u64)>, String> {
     read_bytes(expand_addresses(text).as_bytes(), &ReadOptions::default())
 }
 
+/// Like [`read_text`], with the control total that `wages` have.
+fn assert_wages_with_total(text: &str, wages: &[(u8, u64)]) {
+    let options = ReadOptions {
+        total: Some(Amount(wages.iter().map(|&(_, amount)| amount).sum())),
+        ..ReadOptions::default()
+    };
+    let mut result = read_bytes(expand_addresses(text).as_bytes(), &options);
+    result.iter_mut().for_each(|wages| wages.sort());
+    assert_eq!(result.as_deref(), Ok(wages), "{text}");
+}
+
 #[test]
 fn reads_the_same_wages_from_every_layout() {
     for text in [
@@ -54,10 +67,9 @@ fn reads_the_same_wages_from_every_layout() {
         "address,amount\r\n@1,\"1,234.50\"\r\n@2,987.00\r\n",
         "amount,address\r1234.5,@1\r987,@2\r",
         "\u{feff}sep=;\nName;Lohn;Konto\nMüller, A.;1.234,50 €;@1\nB;987,00 €;@2\nSumme;2.221,50 €;\n",
-        "Payroll, January 2027\n\n\nid\tname\twallet\tgross\tNet pay\n7\tA\t@1\t2000\t1 234,50\n\t\t\t\t\n8\tB\t @2 \t1500\t987\n\nApproved by: C\n",
+        "Payroll, January 2027\n\n\nid\tname\twallet\tgross\tNet pay\n7\tA\t@1\t2000\t1 234,50\n\t\t\t\t\n8\tB\t @2 \t1500\t987\n\nApproved by: ____\n",
         "工号,姓名,钱包地址,实发金额（元）\n1,张三,@1,\"￥1,234.50\"\n2,李四,@2,９８７\n合计,,,2221.50\n",
         "to,amount\n@1,1'234.500\nSubtotal,1234.50\nto,amount\n@2,987\nSubtotal,987\nTotal,2221.50\n",
-        "to,amount\n@1,1234.50\n@2,987\nYhteensä,2221.50\n",
         "to,amount,memo\n@1,1234.50,\"two\nlines\"\n@2,987,\n",
     ] {
         assert_eq!(read_text(text), Ok(EXPECTED.into()), "{text}");
@@ -356,6 +368,7 @@ fn lists_skipped_rows_shared_addresses_the_encoding_and_a_memo() {
         payroll.reading.to_string().lines().collect::<Vec<_>>(),
         [
             "Amounts: column C (\"Amount\") of a file in GBK",
+            "Names:   column A (\"Name\")",
             "Memos:   such as \"工资\"",
             "Skipped: line 1 has no address and no amount: \"Wages\"",
             "Skipped: line 3 has no address and no amount: \"z, none yet\"",

@@ -67,8 +67,7 @@ fn a_count_of_hours_is_no_candidate_for_the_amount() {
 fn reads_files_that_only_resemble_other_units() {
     for text in [
         "Account,Amount\n@1,1234.50 NIS\n@2,987 NIS",
-        "Acme Ltd, site B000\nAccount,Amount\n@1,1234.50\n@2,987",
-        "Capital CHF 150'000\nAccount,Amount\n@1,1234.50\n@2,987",
+        "Payroll, site 2000\nAccount,Amount\n@1,1234.50\n@2,987",
     ] {
         assert_text_result(text, None, None);
     }

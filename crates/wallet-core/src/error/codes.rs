@@ -165,6 +165,8 @@ define_error_codes! {
         "The id belongs to a payroll, so a single payment needs another.",
     Self::PayrollInProgress => Unavailable "payroll_in_progress"
         "A payroll is running in this directory.",
+    Self::PlanNotApproved { .. } => Conflict "plan_not_approved"
+        "The payroll is not the one whose `plan_digest` was passed as `--approve`. Have it reviewed again.",
     Self::Prover(_) => Internal "prover_failed"
         "The prover has failed.",
     Self::RefundExceedsSale { .. } => Conflict "refund_exceeds_sale"
@@ -193,6 +195,8 @@ define_error_codes! {
         "The balance is unknown until a sync completes the restore.",
     Self::ReturnAddressExpired { .. } => Conflict "return_address_expired"
         "The sale is more than 90 days old. Pass the customer's request as `--to`.",
+    Self::ReviewRequired { .. } => InvalidInput "review_required"
+        "An employee of the payroll has a new address. Review it with `--dry-run`, and pass its `plan_digest` as `--approve`.",
     Self::SaleAlreadyConfirmed { .. } => Conflict "sale_already_confirmed"
         "A cashier has already confirmed this sale in this directory. The message has the time.",
     Self::ShardNotUpgraded => Unavailable "shard_not_upgraded"
@@ -209,8 +213,10 @@ define_error_codes! {
         "The shop has retired the till.",
     Self::TooFewOperators { .. } => InvalidInput "too_few_operators"
         "The network file lists too few gateway operators for a light wallet.",
+    Self::TotalMismatch => InvalidInput "total_mismatch"
+        "The wages of a request do not sum to its `total`.",
     Self::TotalRequired { .. } => InvalidInput "total_required"
-        "The payroll file has text that may change the meaning of its amounts. Pass their sum as `--total`.",
+        "The payroll has an outlier, or text that may change the meaning of its amounts. Pass their sum as `--total`, or `--approve`.",
     Self::TransactionUnsaved { .. } => Unavailable "transaction_unsaved"
         "A sweep, a till's change or a payroll's round was not saved in time. Repeat the call.",
     Self::UnknownCursor { .. } => InvalidInput "unknown_cursor"

@@ -5,7 +5,7 @@ use shardnote_protocol::{builder::PlannedOutput, digest::Digest, text::PaymentId
 use crate::{
     error::{Result, WalletError},
     payment::{Payment, find_next_part_index},
-    store::{Attempt, FileDigests, PayrollHistory, Store, match_wages},
+    store::{Attempt, Employee, FileDigests, PayrollHistory, Store, match_wages},
 };
 
 /// The line number and the output of one wage.
@@ -16,6 +16,8 @@ pub(super) struct PayrollFile {
     pub id: PaymentId,
     pub is_id_derived: bool,
     pub rows: Vec<Row>,
+    /// The employee of each of `rows`.
+    pub employees: Vec<Employee>,
     pub digests: FileDigests,
     /// The sum of the wages, in minor units.
     pub total: u64,
@@ -67,6 +69,17 @@ impl Matching {
             history,
             attempts,
             unmatched,
+        })
+    }
+
+    /// Stores the employees of `file`. Only a run replaces that of an attempted wage, so that a file
+    /// which is merely checked cannot change what the next review compares with.
+    pub fn record_employees(&self, store: &Store, file: &PayrollFile, is_run: bool) -> Result<()> {
+        [false, true].into_iter().try_for_each(|replaces_stored| {
+            let wages = (file.digests.wage_digests.iter().zip(&file.employees))
+                .zip(&self.attempts)
+                .filter(|(_, attempt)| (is_run || attempt.is_none()) == replaces_stored);
+            store.record_employees(&file.id, wages.map(|(wage, _)| wage), replaces_stored)
         })
     }
 

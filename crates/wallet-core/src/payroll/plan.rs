@@ -14,6 +14,7 @@ use super::{
     deadline::Deadline,
     matching::{Matching, PayrollFile, Row},
     replacements::check_earlier_payments,
+    review::{PayrollReview, review_payroll},
     revisions::select_revision,
 };
 use crate::{
@@ -24,7 +25,7 @@ use crate::{
     revision::{PlanDigest, RevisionKind, compute_wage_digest},
     spend::{Payer, PaymentOptions, Quote, finish_pending_transactions},
     storage::Lease,
-    store::{FileDigests, PayrollVersion, Store, check_unexpired, format_payroll_id},
+    store::{Employee, FileDigests, PayrollVersion, Store, check_unexpired, format_payroll_id},
 };
 
 /// One row of a payroll. An empty memo leaves that of the payee's request.
@@ -55,8 +56,9 @@ pub struct PayrollPlan {
     pub due_count: usize,
     pub due_total: Amount,
     pub quote: Quote,
-    /// How many due wages equal, in address and amount, a wage of a payroll with another id.
+    /// How many due wages `review.repeats_id` has paid already.
     pub recurring_count: usize,
+    pub review: PayrollReview,
     pub(super) file: Arc<PayrollFile>,
     /// The part of the caller's timeout that the plan has used.
     pub(super) planning_duration: Duration,
@@ -68,9 +70,9 @@ shardnote_protocol::impl_redacted_debug!(Wage, PayrollPlan);
 impl Wage {
     /// Refuses each of `wages` that repeats an earlier one. It is for callers whose rows have no
     /// other fields, such as a name, that could tell two equal wages from one repeated row.
-    pub fn check_distinct(wages: &[Self]) -> Result<()> {
+    pub fn check_distinct<'a>(wages: impl IntoIterator<Item = &'a Self>) -> Result<()> {
         let mut line_numbers = HashMap::new();
-        let repeated_rows = wages.iter().filter_map(|wage| {
+        let repeated_rows = wages.into_iter().filter_map(|wage| {
             let key = (&wage.payee.address, wage.amount, &wage.memo);
             let other_line_number = line_numbers.insert(key, wage.line_number)?;
             Some(RowError {
@@ -89,7 +91,7 @@ impl Wage {
 pub(crate) async fn plan_payroll(
     payer: &Payer,
     id: Option<PaymentId>,
-    wages: Vec<Wage>,
+    wages: Vec<(Wage, Employee)>,
     options: &PaymentOptions,
 ) -> Result<PayrollPlan> {
     if wages.is_empty() {
@@ -109,9 +111,9 @@ pub(crate) async fn plan_payroll(
     let insufficient_funds = move || WalletError::InsufficientPrivateFunds { fee };
     let total = wages
         .iter()
-        .try_fold(0u64, |total, wage| total.checked_add(wage.amount));
+        .try_fold(0u64, |total, (wage, _)| total.checked_add(wage.amount));
     let total = total.ok_or_else(insufficient_funds)?;
-    let (rows, errors) = plan_rows(&wages);
+    let (rows, errors) = plan_rows(wages);
     let file = Arc::new(build_file(&payer.context.account, id, rows, total));
     let (backend, checked_file) = (Arc::clone(&payer.backend), Arc::clone(&file));
     let PaymentOptions {
@@ -133,13 +135,8 @@ pub(crate) async fn plan_payroll(
             store.check_chosen_id(id)?;
         }
         check_earlier_payments(store, rows, &matching, file.is_id_derived, repay_refunded)?;
-        let mut recurring_count = 0;
-        for (_, output) in due_rows() {
-            let wages = store.list_wages_to_address(&output.address)?;
-            recurring_count += usize::from((wages.iter()).any(|wage| {
-                wage.id != *id && wage.status.is_live() && wage.amount == output.value
-            }));
-        }
+        let (review, recurring_count) = review_payroll(store, &file, &matching)?;
+        matching.record_employees(store, &file, false)?;
         let mut transaction_count = backend.count_payroll_transactions(store, &work)?;
         // Rule LOCK-12: a payroll of an earlier release that owes nothing can be repeated without funds.
         if transaction_count.is_none()
@@ -176,6 +173,7 @@ pub(crate) async fn plan_payroll(
             due_total: Amount(work.outputs.iter().map(|output| output.value).sum()),
             quote: Quote::new(transaction_count, fee),
             recurring_count,
+            review,
             file: Arc::clone(&file),
             planning_duration: Duration::ZERO,
             _lease: lease,
@@ -198,9 +196,9 @@ pub(crate) async fn plan_payroll(
 }
 
 /// Returns the rows that are valid by themselves, and the errors of the others.
-fn plan_rows(wages: &[Wage]) -> (Vec<Row>, Vec<RowError>) {
+fn plan_rows(wages: Vec<(Wage, Employee)>) -> (Vec<(Row, Employee)>, Vec<RowError>) {
     let (mut rows, mut errors, mut invoice_lines) = (Vec::new(), Vec::new(), HashMap::new());
-    for wage in wages {
+    for (wage, employee) in wages {
         let line_number = wage.line_number;
         let output = plan_payment_output(&wage.payee, wage.amount, &wage.memo).and_then(|output| {
             if output.is_invoice
@@ -212,14 +210,20 @@ fn plan_rows(wages: &[Wage]) -> (Vec<Row>, Vec<RowError>) {
             Ok(output)
         });
         match output {
-            Ok(output) => rows.push((line_number, output)),
+            Ok(output) => rows.push(((line_number, output), employee)),
             Err(cause) => errors.push(RowError { line_number, cause }),
         }
     }
     (rows, errors)
 }
 
-fn build_file(account: &Account, id: Option<PaymentId>, rows: Vec<Row>, total: u64) -> PayrollFile {
+fn build_file(
+    account: &Account,
+    id: Option<PaymentId>,
+    rows: Vec<(Row, Employee)>,
+    total: u64,
+) -> PayrollFile {
+    let (rows, employees): (Vec<_>, Vec<_>) = rows.into_iter().unzip();
     let wage_digests: Vec<_> = (rows.iter())
         .map(|(_, output)| compute_wage_digest(&output.address, output.value, &output.memo))
         .collect();
@@ -234,6 +238,7 @@ fn build_file(account: &Account, id: Option<PaymentId>, rows: Vec<Row>, total: u
         id,
         is_id_derived,
         rows,
+        employees,
         total,
     }
 }

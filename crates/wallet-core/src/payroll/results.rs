@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use serde::{Serialize, Serializer};
-use shardnote_protocol::{address::Address, amount::Amount, text::PaymentId};
+use shardnote_protocol::{amount::Amount, text::PaymentId};
 use utoipa::{ToSchema, openapi::Object};
 
 use super::{matching::Matching, plan::PayrollPlan};
@@ -14,7 +14,7 @@ use crate::{
     revision::PlanDigest,
     spreadsheet::{escape_text, format_csv},
     status::{PaymentStatus, build_enum_schema},
-    store::{PayrollVersion, Store},
+    store::{Employee, PayrollVersion, Store},
 };
 
 /// The state of one wage. The fields are the keys of its JSON form.
@@ -26,6 +26,8 @@ pub struct WageResult {
     pub to: String,
     pub amount: Amount,
     pub memo: String,
+    #[serde(flatten)]
+    pub employee: Employee,
     /// `None`, written as `unpaid`, until a transaction is stored, and after it has failed.
     #[serde(serialize_with = "serialize_status")]
     #[schema(schema_with = build_status_schema)]
@@ -113,10 +115,22 @@ pub fn format_payroll_csv(
                 .part_index
                 .map(|index| index.to_string())
                 .unwrap_or_default(),
+            result.employee.format_number_cell(),
+            escape_text(&result.employee.name),
         ]
     });
     format_csv(
-        ["line", "status", "amount", "to", "memo", "id", "part_index"],
+        [
+            "line",
+            "status",
+            "amount",
+            "to",
+            "memo",
+            "id",
+            "part_index",
+            "employee_number",
+            "employee_name",
+        ],
         rows,
     )
 }
@@ -129,31 +143,33 @@ pub(crate) async fn list_wage_results(
     let matching = context
         .read_store(move |store| Matching::new(store, &file))
         .await?;
-    let results =
-        plan.file
-            .rows
-            .iter()
-            .zip(matching.attempts)
-            .map(|((line_number, output), attempt)| {
-                let payment = attempt.as_ref().map(|attempt| &attempt.payment);
-                let paid_otherwise = payment.is_some_and(|payment| payment.is_paid_otherwise());
-                WageResult {
-                    line: *line_number,
-                    to: Payee::Private(output.address.clone())
-                        .to_text(context.genesis().id(), output.tag_key.is_some()),
-                    amount: Amount(output.value),
-                    memo: output.memo.to_string(),
-                    status: payment.map(|payment| {
-                        if paid_otherwise {
-                            PaymentStatus::Refunded
-                        } else {
-                            payment.status
-                        }
-                    }),
-                    paid_otherwise,
-                    part_index: payment.map(|payment| payment.part_index),
-                }
-            });
+    let results = plan
+        .file
+        .rows
+        .iter()
+        .zip(matching.attempts)
+        .zip(&plan.file.employees)
+        .map(|(((line_number, output), attempt), employee)| {
+            let payment = attempt.as_ref().map(|attempt| &attempt.payment);
+            let paid_otherwise = payment.is_some_and(|payment| payment.is_paid_otherwise());
+            WageResult {
+                line: *line_number,
+                to: Payee::Private(output.address.clone())
+                    .to_text(context.genesis().id(), output.tag_key.is_some()),
+                amount: Amount(output.value),
+                memo: output.memo.to_string(),
+                employee: employee.clone(),
+                status: payment.map(|payment| {
+                    if paid_otherwise {
+                        PaymentStatus::Refunded
+                    } else {
+                        payment.status
+                    }
+                }),
+                paid_otherwise,
+                part_index: payment.map(|payment| payment.part_index),
+            }
+        });
     Ok(results.collect())
 }
 
@@ -202,19 +218,5 @@ pub(crate) fn read_payroll_revision(
         plan_digest: version.plan_digest(),
         differs_from_last_run: last_run_digest.is_some()
             && last_run_digest != version.plan_digest(),
-    }))
-}
-
-/// Returns the sum of the wages to `address` in the newest payroll other than `id` that has paid it.
-pub(crate) fn sum_previous_wages(
-    store: &Store,
-    id: &PaymentId,
-    address: &Address,
-) -> Result<Option<Amount>> {
-    let mut wages = store.list_wages_to_address(address)?;
-    wages.retain(|wage| wage.id != *id && wage.status.is_live() && !wage.is_paid_otherwise());
-    Ok(wages.last().map(|newest| {
-        let wages = wages.iter().filter(|wage| wage.id == newest.id);
-        Amount(wages.map(|wage| wage.amount).fold(0, u64::saturating_add))
     }))
 }

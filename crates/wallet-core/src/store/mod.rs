@@ -5,6 +5,7 @@ mod calls;
 mod configurations;
 mod cursor;
 mod deferred;
+mod employees;
 mod expiry;
 mod fees;
 mod freshness;
@@ -46,6 +47,7 @@ pub(crate) use self::{
 pub use self::{
     cursor::{Cursor, ShardStatuses, SyncedBlock},
     deferred::CheckpointDigest,
+    employees::Employee,
     freshness::{Finality, SyncState},
     intents::Intent,
     lag::ChainLag,

@@ -62,6 +62,7 @@ const MIGRATIONS: &[Migration] = &[
         sql.run_script(include_str!("schema_moves.sql"))?;
         sql.run_script(include_str!("schema_credits.sql"))?;
         sql.run_script(include_str!("schema_revisions.sql"))?;
+        sql.run_script(include_str!("schema_employees.sql"))?;
         sql.run_script(include_str!("schema_payers.sql"))?;
         sql.run_script(include_str!("schema_sales.sql"))?;
         fill_book_entries(sql)?;

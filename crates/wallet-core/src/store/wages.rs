@@ -217,6 +217,17 @@ impl Store<'_> {
         )
     }
 
+    /// Returns the payroll other than `id` that has the newest wage.
+    pub(crate) fn find_newest_payroll(&self, id: &PaymentId) -> Result<Option<PaymentId>> {
+        self.sql.query_first_row(
+            "SELECT id FROM payments
+             WHERE +id != ?1 AND +part_index >= ?2 AND +status NOT IN ('failed', 'refunded')
+             ORDER BY sequence DESC",
+            &[&Blob(id), &FIRST_WAGE_PART_INDEX],
+            |row| row.get_blob(0),
+        )
+    }
+
     /// Tells whether an entry after `sequence` is a wage of another payroll than `id`.
     pub(crate) fn has_other_wage_after(&self, id: &PaymentId, sequence: u64) -> Result<bool> {
         self.sql.has_row(

@@ -4,6 +4,7 @@ mod identity;
 mod legacy;
 mod model;
 mod other_copies;
+mod review;
 mod revisions;
 
 use std::collections::BTreeSet;

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use shardnote_protocol::{amount::Amount, request::RequestKind, transaction::Transaction};
+use shardnote_protocol::{request::RequestKind, transaction::Transaction};
 use shardnote_wallet::{
     Operation, PartSelector, PaymentOptions, PaymentRequest, Wage, Wallet, WalletError,
 };
@@ -410,21 +410,6 @@ async fn invoices_save_their_revisions() {
         let revision = restored.read_payroll_revision(&ID.parse().unwrap()).await;
         assert_eq!(revision.unwrap().unwrap().revision, expected_revision);
     }
-}
-
-#[tokio::test]
-async fn previous_wages_are_those_of_the_newest_other_payroll() {
-    let harness = Harness::start().await;
-    let employer = harness.create_founder(1000).await;
-    let mut wages = build_wages(&harness.create_wallet("workers", 1).await.0, [10, 20, 30]);
-    let addresses: Vec<_> = (wages.iter().map(|wage| wage.payee.address.clone())).collect();
-    pay_wages(&employer, Some("march"), &wages[..2]).await;
-    wages[1].payee = wages[0].payee.clone();
-    pay_wages(&employer, Some("april"), &wages[..2]).await;
-    pay_wages(&employer, Some(ID), &wages).await;
-    let id = ID.parse().unwrap();
-    let sums = employer.sum_previous_wages(&id, addresses).await.unwrap();
-    assert_eq!(sums, [Some(Amount(30)), Some(Amount(20)), None]);
 }
 
 /// Each proof ends within the timeout, and all of them do not.

@@ -3,7 +3,7 @@
 use axum::extract::{DefaultBodyLimit, State};
 use serde::Deserialize;
 use shardnote_protocol::amount::Amount;
-use shardnote_wallet::{PaymentOptions, Wage, WalletError};
+use shardnote_wallet::{Employee, PaymentOptions, PayrollControl, Wage, WalletError};
 use utoipa::ToSchema;
 use utoipa_axum::{router::UtoipaMethodRouterExt, routes};
 
@@ -34,6 +34,10 @@ struct NewPayroll {
     repay_refunded: bool,
     /// Replaces this revision, which must be the newest, and withdraws its unpaid wages that `payments` lacks.
     amends_revision: Option<u32>,
+    /// The `plan_digest` of a reviewed dry run; any other plan is refused. A changed address needs it.
+    approve: Option<String>,
+    /// The sum that is due; any other is refused. An outlier needs it or `approve`.
+    total: Option<Amount>,
 }
 
 #[derive(Deserialize, ToSchema)]
@@ -44,6 +48,10 @@ struct NewWage {
     amount: Amount,
     /// At most 64 bytes of UTF-8.
     memo: Option<String>,
+    /// The results and the history keep it, and the review finds a changed address by it.
+    employee_name: Option<String>,
+    /// Like `employee_name`, and takes precedence in the review.
+    employee_number: Option<String>,
 }
 
 pub(super) fn add_routes(api: &mut Api) {
@@ -78,23 +86,35 @@ async fn create_payroll(
     }
     let wages = (body.payments.iter().zip(1..)).map(|(wage, line_number)| {
         let name = format!("line {line_number}");
-        Ok(Wage {
+        let employee = Employee {
+            name: wage.employee_name.clone().unwrap_or_default(),
+            number: wage.employee_number.clone().unwrap_or_default(),
+        };
+        let wage = Wage {
             line_number,
             payee: service.parse_payee(&wage.to, &name)?,
             amount: wage.amount.0,
             memo: parse_memo(wage.memo.clone(), &name)?.unwrap_or_default(),
-        })
+        };
+        Ok((wage, employee))
     });
     let wages = wages.collect::<Result<Vec<_>, HttpError>>()?;
-    Wage::check_distinct(&wages)?;
+    Wage::check_distinct(wages.iter().map(|(wage, _)| wage))?;
+    let control = PayrollControl {
+        approved_digest: (body.approve.map(|digest| digest.parse()).transpose())
+            .map_err(HttpError::from_field("approve"))?,
+        total: body.total,
+    };
     let _active = match body.dry_run {
         true => None,
         false => Some(wallet.begin_payment(&id).await?),
     };
-    let plan = wallet.plan_payroll(Some(id), wages, &options).await?;
+    let plan = wallet.plan_named_payroll(Some(id), wages, &options).await?;
     if body.dry_run {
+        control.check_plan(&plan)?;
         return Ok(Json(PayrollResult::read(wallet, &plan).await?));
     }
+    control.check_unattended_run(&plan, None)?;
     let describe_spending = async {
         let payees = (body.payments.into_iter()).map(|wage| SpendingPayee {
             to: wage.to,

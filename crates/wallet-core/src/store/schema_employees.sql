@@ -1,0 +1,8 @@
+-- The employees that the files in this directory have named. Equal wages share a row, which lists
+-- them in the order of the file.
+CREATE TABLE wage_employees (
+    id BLOB NOT NULL,
+    wage_digest BLOB NOT NULL,
+    employees BLOB NOT NULL,
+    PRIMARY KEY (id, wage_digest)
+) STRICT, WITHOUT ROWID;

@@ -1,0 +1,229 @@
+//! The comparison of a payroll with earlier ones, and the controls of an unattended run.
+
+use shardnote_protocol::amount::Amount;
+use shardnote_wallet::{
+    Employee, HistoryQuery, PaymentOptions, PayrollControl, PayrollPlan, ReviewedWage, Wage, Wallet,
+};
+
+use super::identity::restore_employer;
+use crate::harness::*;
+
+/// One wallet with the addresses `a` to `z`.
+struct Staff(Vec<Wage>);
+
+impl Staff {
+    async fn create(harness: &Harness) -> Self {
+        Self(build_wages(
+            &harness.create_wallet("staff", 1).await.0,
+            [1; 26],
+        ))
+    }
+
+    /// `text` has rows such as `7/Ana/a/100`: the number, the name, the address and the amount.
+    async fn plan(&self, employer: &Wallet, id: &str, text: &str) -> PayrollPlan {
+        let wages = text.split(' ').zip(1..).map(|(row, line_number)| {
+            let [number, name, address, amount] = row.split('/').collect::<Vec<_>>()[..] else {
+                panic!("row={row:?} does not have 4 fields");
+            };
+            let wage = Wage {
+                line_number,
+                amount: amount.parse().unwrap(),
+                ..self.0[usize::from(address.as_bytes()[0] - b'a')].clone()
+            };
+            let (name, number) = (name.into(), number.into());
+            (wage, Employee { name, number })
+        });
+        let options = PaymentOptions::default();
+        (employer
+            .plan_named_payroll(id.parse().ok(), wages.collect(), &options)
+            .await)
+            .unwrap()
+    }
+
+    async fn pay(&self, employer: &Wallet, id: &str, text: &str) {
+        let plan = self.plan(employer, id, text).await;
+        (employer
+            .run_payroll(&plan, &PaymentOptions::default())
+            .await)
+            .unwrap();
+    }
+
+    /// Returns one word for each finding, with the line, or with the name of a leaver.
+    async fn review(&self, employer: &Wallet, id: &str, text: &str) -> String {
+        let review = self.plan(employer, id, text).await.review;
+        let format_finding = |kind: &str, wage: &ReviewedWage| match wage.line {
+            Some(line) => format!("{kind}:{line}"),
+            None => format!("{kind}:{}", wage.employee.name),
+        };
+        let findings = (review
+            .joiners
+            .iter()
+            .map(|wage| format_finding("joiner", wage)))
+        .chain(
+            review
+                .leavers
+                .iter()
+                .map(|wage| format_finding("leaver", wage)),
+        )
+        .chain(
+            (review.changed_addresses.iter()).map(|change| format_finding("address", &change.wage)),
+        )
+        .chain((review.outliers.iter()).map(|outlier| format_finding("outlier", &outlier.wage)))
+        .chain(review.repeats_id.map(|id| format!("repeats:{id}")));
+        findings.collect::<Vec<_>>().join(" ")
+    }
+}
+
+const JANUARY: &str = "1/Ana/a/100 2/Bo/b/200 3/Li/c/300 4/Li/d/400";
+
+async fn pay_january() -> (Harness, Wallet, Staff) {
+    let harness = Harness::start().await;
+    let (employer, staff) = (
+        harness.create_founder(100_000).await,
+        Staff::create(&harness).await,
+    );
+    staff.pay(&employer, "2027-01", JANUARY).await;
+    (harness, employer, staff)
+}
+
+#[tokio::test]
+async fn review_lists_each_difference_from_the_last_payroll() {
+    let (_harness, employer, staff) = pay_january().await;
+    for (text, expected) in [
+        ("4/Li/d/400 3/Li/c/300 2/Bo/b/200 1/Ana/a/110", ""),
+        (
+            "1/Ana/a/100 2/Bo/b/200 3/Li/c/300 5/Cy/e/400",
+            "joiner:4 leaver:Li",
+        ),
+        (
+            "1/Ana/a/10000 2/Bo/b/2 3/Li/c/1499 4/Li/d/2000",
+            "outlier:1 outlier:2 outlier:4",
+        ),
+        ("01/Ana/z/100 2/Bo/b/200 3/Li/c/300 4/Li/d/400", "address:1"),
+        (
+            "9/ANA/z/10000 2/Bo/b/200 3/Li/c/300 4/Li/d/400",
+            "address:1 outlier:1",
+        ),
+        // Swapped addresses, and a second address for a part of the wage.
+        (
+            "1/Ana/b/100 2/Bo/a/200 3/Li/c/300 4/Li/d/400",
+            "address:1 address:2",
+        ),
+        (
+            "1/Ana/z/50 1/Ana/a/50 2/Bo/b/200 3/Li/c/300 4/Li/d/400",
+            "address:1",
+        ),
+        // Namesakes, with and without numbers.
+        (
+            "1/Ana/a/100 2/Bo/b/200 3/Li/c/300 4/Li/d/400 5/Li/e/300",
+            "joiner:5",
+        ),
+        ("/Li/d/400 /Li/c/300 /Bo/b/200 /Ana/a/110", ""),
+        ("/Li/z/400 /Li/c/300 /Bo/b/200 /Ana/a/100", "address:1"),
+        // A new name, a successor at one address, and a file without names.
+        ("/Ruiz/a/110 /Bo/b/200 /Li/c/300 /Li/d/400", ""),
+        (
+            "5/Cy/a/110 2/Bo/b/200 3/Li/c/300 4/Li/d/400",
+            "joiner:1 leaver:Ana",
+        ),
+        ("//z/100 //b/200 //c/300 //d/400", "joiner:1 leaver:Ana"),
+        // A wage in two rows, and a joiner far above everyone.
+        (
+            "1/Ana/a/99 1/Ana/a/1 2/Bo/b/200 3/Li/c/300 4/Li/d/400 5/Cy/e/2000",
+            "joiner:6 outlier:6",
+        ),
+        (JANUARY, "repeats:2027-01"),
+    ] {
+        assert_eq!(
+            staff.review(&employer, "2027-02", text).await,
+            expected,
+            "{text}"
+        );
+    }
+    let corrected = JANUARY.replace("100", "110");
+    assert_eq!(
+        staff.review(&employer, "2027-1", &corrected).await,
+        "repeats:2027-01"
+    );
+    assert_eq!(staff.review(&employer, "2027-01", JANUARY).await, "");
+}
+
+#[tokio::test]
+async fn correction_is_not_the_payroll_to_compare_with() {
+    let (_harness, employer, staff) = pay_january().await;
+    staff.pay(&employer, "correction", "2/Bo/b/3").await;
+    let february = JANUARY.replace("100", "110");
+    assert_eq!(staff.review(&employer, "2027-02", &february).await, "");
+    staff
+        .pay(&employer, "2027-02", &february.replace(" 4/Li/d/400", ""))
+        .await;
+    assert_eq!(
+        staff.review(&employer, "2027-03", &february).await,
+        "joiner:4"
+    );
+}
+
+#[tokio::test]
+async fn another_copy_learns_the_names_from_a_dry_run_and_keeps_them() {
+    let (harness, _employer, staff) = pay_january().await;
+    let copy = restore_employer(&harness, "copy").await;
+    let february = JANUARY.replace("/a/", "/z/");
+    assert_eq!(
+        staff.review(&copy, "2027-02", &february).await,
+        "joiner:1 leaver:"
+    );
+    staff.plan(&copy, "2027-01", JANUARY).await;
+    staff
+        .plan(&copy, "2027-01", &JANUARY.replace("1/Ana", "9/Eve"))
+        .await;
+    assert_eq!(staff.review(&copy, "2027-02", &february).await, "address:1");
+
+    staff.pay(&copy, "shared", "5/Cy/e/7 6/Di/e/7").await;
+    let history = copy.list_history(HistoryQuery::default()).await.unwrap();
+    let mut wages: Vec<_> = (history.iter().filter(|entry| entry.part_index > 0))
+        .map(|entry| {
+            format!(
+                "{}/{}/{}",
+                entry.employee.number, entry.employee.name, entry.amount.0
+            )
+        })
+        .collect();
+    wages.sort();
+    assert_eq!(
+        wages.join(" "),
+        "1/Ana/100 2/Bo/200 3/Li/300 4/Li/400 5/Cy/7 6/Di/7"
+    );
+}
+
+#[tokio::test]
+async fn unattended_run_needs_the_control_that_confirms_its_findings() {
+    let (_harness, employer, staff) = pay_january().await;
+    let other_digest = staff.plan(&employer, "2027-03", JANUARY).await.plan_digest;
+    for (text, doubtful_line_number, [without_control, with_total]) in [
+        (JANUARY, None, ["ok", "ok"]),
+        ("1/Ana/a/100 5/Cy/e/400", None, ["ok", "ok"]),
+        (JANUARY, Some(1), ["total_required", "ok"]),
+        ("1/Ana/a/10000", None, ["total_required", "ok"]),
+        ("1/Ana/z/100", None, ["review_required"; 2]),
+    ] {
+        let plan = staff.plan(&employer, "2027-02", text).await;
+        for (approved_digest, total, expected) in [
+            (None, None, without_control),
+            (None, Some(plan.total), with_total),
+            (None, Some(Amount(1)), "total_mismatch"),
+            (Some(plan.plan_digest), None, "ok"),
+            (Some(other_digest), Some(plan.total), "plan_not_approved"),
+        ] {
+            let control = PayrollControl {
+                approved_digest,
+                total,
+            };
+            let result = control.check_unattended_run(&plan, doubtful_line_number);
+            assert_eq!(
+                result.map_or_else(|error| error.code(), |()| "ok"),
+                expected,
+                "{text}"
+            );
+        }
+    }
+}

@@ -1,0 +1,43 @@
+# Payroll review and approval
+
+**Problem.** In a trial, a wage 100 times too large and a changed address were paid without notice. A view-only dry run bound nothing, the
+duplicate warning fired for 2,958 of 3,000 wages of an ordinary month, and no result named an employee. A draft under an unknown title
+was paid by `--yes`.
+
+## What confirms a run
+
+A total confirms amounts, and a `plan_digest` confirms everything. The digest already existed as the revision's digest on the ledger, so
+the approver can later compare it with `payment --id`. It is keyed with the viewing key, and has 128 bits.
+
+| Option for titles | Verdict |
+|---|---|
+| Harmless by default, with a list of reservations | The old rule. It paid "Utkast payroll January" |
+| Any text outside the table needs a total | It breaks the example of the 0.3.0 guide, whose title is "Wages January" |
+| Remember the words of confirmed titles | One confirmed file with a forgotten "draft" would admit every later draft |
+| Every word must be known | Chosen. The reservations, the rules for signers' names and those for qualified currencies are deleted |
+
+The same rule covers footers, totals labels, a sheet's name, a column with one text in every row, and a remark on every wage. A test
+inserts an unknown word into every such line of the corpus. It found one more hole: text before a total in Chinese financial numerals was ignored.
+
+**Cost.** Most of the model-written ordinary files now need `--total` or `--approve`, mostly for a company's name. All are still read correctly.
+Known words can still mislead: "Salaries 2027" may be annual. After a first payroll, the outlier rule stops that.
+
+## Where names are kept
+
+| Option | Verdict |
+|---|---|
+| In the memo | It has 64 bytes, belongs to the payee, and is part of a wage's identity |
+| In further outputs | More fees for every payroll, and a new format on the ledger |
+| In the directory, by id and wage digest | Chosen. A copy learns them from a dry run, which an approver makes anyway |
+
+A dry run never replaces the name of a paid wage. Otherwise checking an edited January would hide a changed address in February.
+A copy without names shows such a change as a joiner and a leaver, and says so.
+
+## What is compared
+
+- "The last payroll" is the newest one that paid more than half as many of the file's addresses as any did. The newest of all
+  would be a one-row correction, or another department.
+- An outlier is 5 times away from each of the employee's last 3 wages. A shifted decimal mark gives at least 10. With only the last
+  wage, every regular month after a correction would be an outlier.
+- Equal wages are no evidence of a duplicate. The warning needs a respelled id (`2027-1`), or every wage with its memo in the last 5 days.
+  It refuses nothing, because a daily payroll is legitimate.
