@@ -110,6 +110,7 @@ Write one file for each design decision, and list it here. Add a bug as a sectio
 - [A payroll is a revision on the ledger](payroll-revisions.md)
 - [Payroll files: list what is harmless](control-total.md)
 - [Payroll review and approval](payroll-review.md)
+- [The reserve](reserve.md)
 
 ### Monitoring and audit
 

@@ -11,6 +11,7 @@ mod devnet;
 mod fleet;
 mod genesis;
 mod recovery;
+mod reserve;
 mod servers;
 mod status;
 mod systemd;
@@ -38,6 +39,8 @@ pub enum Command {
     VerifyDisclosure(wallet::VerifyDisclosureCommand),
     /// Verify the proof of received payments that `wallet prove-income` wrote
     VerifyIncome(wallet::VerifyIncomeCommand),
+    /// Hold the supply under the shared key of several officers, and collect the fees
+    Reserve(reserve::ReserveCommand),
     /// Show the progress of every chain
     Status(status::StatusCommand),
     /// Re-verify every certificate, proof, nullifier, tree, mask and the supply, without keys
@@ -81,6 +84,7 @@ impl Command {
             Self::Wallet(command) => command.run(),
             Self::VerifyDisclosure(command) => command.run(),
             Self::VerifyIncome(command) => command.run(),
+            Self::Reserve(command) => command.run(),
             Self::Status(command) => command.run(),
             Self::Audit(command) => command.run(),
             Self::Backup(command) => command.run(),

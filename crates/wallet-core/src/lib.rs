@@ -23,6 +23,7 @@
 pub mod account;
 pub mod backend;
 mod cancel;
+mod clear_account;
 mod conflict;
 pub mod context;
 mod disclosure;
@@ -69,6 +70,7 @@ pub use self::{types::*, wallet::Wallet};
 pub mod types {
     pub use crate::{
         backend::SyncProgress,
+        clear_account::{ClearAccount, ClearState},
         disclosure::{DisclosedPayment, Disclosure},
         error::{ERROR_CODES, ErrorCode, ErrorKind, GatewayFailure, GatewayFault, WalletError},
         feed::{HistoryEvent, HistoryFeed},
@@ -78,7 +80,7 @@ pub mod types {
             ConfirmedIncome, Income, IncomeProof, MAX_INCOME_PAYMENT_COUNT, MAX_INCOME_TEXT_LENGTH,
             PayerIdentity, PaymentConfirmation, VerifiedIncome,
         },
-        keystore::{KeyDerivation, ViewOnlyKey},
+        keystore::{EncryptedSecret, KeyDerivation, ViewOnlyKey, compute_clear_account},
         lookup::PaymentLookup,
         moves::{IncomeSource, MoveReport, Moves, RefundedWages, RepaidWage},
         payment::{Balance, Payee, Payment},

@@ -357,13 +357,16 @@ pub fn derive_own_payments(
         (None, Some(credit)) if credit.account == account.clear_account => {
             Some(create_internal(PaymentKind::Unshield, credit.amount))
         }
-        (_, Some(credit)) => Some(Payment {
+        (debit, Some(credit)) => Some(Payment {
             direction: Direction::Outgoing,
             payee: Some(Payee::Clear(ClearAddress {
                 shard: account.shard,
                 account: credit.account,
             })),
-            ..create_internal(PaymentKind::Clear, credit.amount)
+            ..create_internal(
+                debit.map_or(PaymentKind::Unshield, |_| PaymentKind::Clear),
+                credit.amount,
+            )
         }),
         (Some(_), None) => Some(create_internal(PaymentKind::Shield, change_total)),
         (None, None) if is_cancellation => Some(Payment::from_cancelled_id(&id)),

@@ -45,7 +45,8 @@ fn compute_clear_change(entry: &HistoryEntry) -> i128 {
     let (amount, fee) = (i128::from(entry.amount.0), i128::from(entry.fee.0));
     match (entry.kind, entry.direction) {
         (PaymentKind::Clear, Direction::Incoming)
-        | (PaymentKind::Unshield | PaymentKind::Fees, _) => amount,
+        | (PaymentKind::Unshield, Direction::Internal)
+        | (PaymentKind::Fees, _) => amount,
         (PaymentKind::Clear | PaymentKind::Shield, _) => -amount - fee,
         _ => 0,
     }

@@ -19,7 +19,7 @@ use super::{
 };
 
 /// Prints the question, and tells whether the next line of stdin agrees. It blocks.
-pub(super) fn read_confirmation() -> Result<bool> {
+pub(crate) fn read_confirmation() -> Result<bool> {
     print_progress("Pay? [y/N]");
     let mut answer = String::new();
     (io::stdin().read_line(&mut answer)).context("cannot read the answer from stdin")?;

@@ -2,7 +2,7 @@
 
 mod account;
 mod books;
-mod confirmation;
+pub(crate) mod confirmation;
 mod disclosure;
 mod error_codes;
 mod income;
@@ -19,7 +19,7 @@ mod recover;
 mod requests;
 mod results;
 mod sales;
-mod secrets;
+pub(crate) mod secrets;
 mod serve;
 mod setup;
 mod terminal;
@@ -290,7 +290,7 @@ impl WalletLocation {
 }
 
 impl Connection {
-    fn build_options(&self) -> Result<WalletOptions> {
+    pub(crate) fn build_options(&self) -> Result<WalletOptions> {
         Ok(WalletOptions {
             gateways: self.gateways.clone(),
             client: self.build_client_options()?,

@@ -18,7 +18,7 @@ const MAX_SECRET_BYTE_COUNT: usize = 4096;
 const MAX_WORD_COUNT: usize = 24;
 
 /// Returns the passphrase of an existing wallet.
-pub(super) fn read_passphrase() -> Result<Zeroizing<String>> {
+pub(crate) fn read_passphrase() -> Result<Zeroizing<String>> {
     read_passphrase_variable()?.map_or_else(|| prompt_passphrase("Passphrase: "), Ok)
 }
 
@@ -32,7 +32,7 @@ pub(super) fn read_successor_passphrase() -> Result<Zeroizing<String>> {
 }
 
 /// Returns the passphrase of a new wallet, which a person must type twice.
-pub(super) fn read_new_passphrase() -> Result<Zeroizing<String>> {
+pub(crate) fn read_new_passphrase() -> Result<Zeroizing<String>> {
     let variable = read_passphrase_variable()?;
     let is_typed = variable.is_none();
     let passphrase = variable.map_or_else(|| prompt_passphrase("New passphrase: "), Ok)?;

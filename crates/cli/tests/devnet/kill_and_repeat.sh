@@ -17,5 +17,9 @@ shardnote() {
         exec {descriptor}<&-
         command shardnote "$@" >/dev/null
     fi
+    # The shell must be able to end a background command by the id of its job.
+    if [[ $BASHPID != "$$" ]]; then
+        exec shardnote "$@"
+    fi
     command shardnote "$@"
 }

@@ -18,6 +18,7 @@ mod light;
 mod operations;
 mod payments;
 mod recovery;
+mod reserve;
 mod roles;
 mod root_outage;
 mod setup;

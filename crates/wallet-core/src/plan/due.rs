@@ -145,7 +145,7 @@ fn remove_paid_parts(
             outputs.iter().any(is_payment)
         }
         Operation::Private(_) => claim_part(0, &|attempt| attempt.kind == PaymentKind::Sweep)?,
-        Operation::Shield { .. } | Operation::Unshield { .. } => {
+        Operation::Shield { .. } | Operation::Unshield { .. } | Operation::UnshieldTo { .. } => {
             claim_part(0, &|attempt| operation.has_terms_of(attempt))?
         }
         // Another attempt would have another id, so even a failed transfer is not paid again.

@@ -31,6 +31,8 @@ pub enum Operation {
     Shield { amount: u64 },
     /// Moves a public amount from the private to the clear balance.
     Unshield { amount: u64 },
+    /// Pays a public amount from the private balance to another clear account of the shard.
+    UnshieldTo { payee: ClearAddress, amount: u64 },
     /// A public transfer within the shard. It has no ciphertext that could hold a payment id, so
     /// it gets one from its transaction id. A request with that id continues the transfer and never
     /// pays again; one with an unused id makes a new transfer each time.
@@ -83,6 +85,12 @@ impl Operation {
             }
             Self::Shield { amount } => (PaymentKind::Shield, None, *amount, &payment.memo),
             Self::Unshield { amount } => (PaymentKind::Unshield, None, *amount, &payment.memo),
+            Self::UnshieldTo { payee, amount } => (
+                PaymentKind::Unshield,
+                Some(Payee::Clear(*payee)),
+                *amount,
+                &payment.memo,
+            ),
             Self::Clear { payee, amount } => (
                 PaymentKind::Clear,
                 Some(Payee::Clear(*payee)),
@@ -110,7 +118,7 @@ impl Operation {
                 self.is_cancellation()
                     || (outputs.iter()).any(|output| output.role == OutputRole::Payment)
             }
-            Self::Shield { .. } | Self::Unshield { .. } => true,
+            Self::Shield { .. } | Self::Unshield { .. } | Self::UnshieldTo { .. } => true,
             Self::Clear { .. } => false,
         };
         let mut ids = Vec::from_iter(needs_lock.then(|| find_lock_id(id)));
@@ -180,8 +188,16 @@ impl PaymentRequest {
 
             Operation::Shield { amount: 0 }
             | Operation::Unshield { amount: 0 }
+            | Operation::UnshieldTo { amount: 0, .. }
             | Operation::Clear { amount: 0, .. } => Err(WalletError::ZeroAmount),
-            Operation::Clear { payee, .. } if payee.shard != account.shard => {
+            Operation::UnshieldTo { payee, .. } if payee == account.clear_address() => {
+                Err(WalletError::from_invalid_argument(
+                    "payee is the wallet's own clear address; unshield instead",
+                ))
+            }
+            Operation::Clear { payee, .. } | Operation::UnshieldTo { payee, .. }
+                if payee.shard != account.shard =>
+            {
                 Err(WalletError::from_invalid_argument(format!(
                     "a clear transfer stays within one shard: the address is on shard={}, and the wallet on shard={}",
                     payee.shard, account.shard

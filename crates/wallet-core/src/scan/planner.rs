@@ -143,6 +143,15 @@ impl<'a> Planner<'a> {
                 let credit = ClearCredit { account, amount };
                 self.reserve_notes(id, resources, Vec::new(), Some(credit))
             }
+            Operation::UnshieldTo { payee, amount } => {
+                let account = payee.account;
+                self.reserve_notes(
+                    id,
+                    resources,
+                    Vec::new(),
+                    Some(ClearCredit { account, amount }),
+                )
+            }
             Operation::Shield { amount } => {
                 let clear_leg = ClearLeg::Shield {
                     nonce,
