@@ -202,10 +202,10 @@ fn buffers_only_reports_that_skip_and_repeat_no_batch() {
         ((1, 0, false), 0, Backlog::Status),
         ((5, 2, true), 0, Backlog::Status),
         ((4, 1, false), 0, Backlog::Status),
-        ((3, 1, true), 1, Backlog::Timed { due_ms: 25 }),
-        ((3, 1, true), 0, Backlog::Timed { due_ms: 25 }),
-        ((5, 2, true), 1, Backlog::Timed { due_ms: 25 }),
-        ((9, 2, false), 1, Backlog::Timed { due_ms: 25 }),
+        ((3, 1, true), 1, Backlog::Timed { due_ms: 100 }),
+        ((3, 1, true), 0, Backlog::Timed { due_ms: 100 }),
+        ((5, 2, true), 1, Backlog::Timed { due_ms: 100 }),
+        ((9, 2, false), 1, Backlog::Timed { due_ms: 100 }),
     ];
     for ((height, batch_count, has_batch), expected_count, expected_backlog) in rows {
         let report = zone.create_report(SHARD, height, batch_count, has_batch);
