@@ -40,16 +40,28 @@ That is the one case in which the append-only list is wrong, because the root ma
 
 - Nodes that were restored with the later network file stored the undone configuration, and the root's recovery waited for a shard that did not exist.
   `restore` now refuses such a file.
-- An audit that restarted from the genesis reported the new configuration as a violation. It now restarts with a new `Genesis`.
-  It still needs a network file without the undone configuration, and a record that abandons a block that it has verified.
+- An audit reported the new configuration as a violation. The first fix restarted it with a new `Genesis` after a record that abandoned a verified
+  block. That missed a network file with the undone configuration, and an audit that had learned it from a gateway's tip.
+  Now every configuration is provisional until the audit has executed its root block. A conflict there stores the recorded one and resumes with a
+  new `Genesis`, and a zone block with another stamp waits for the root's audit. Learning only from executed root blocks was rejected:
+  `--shard` needs an added shard's zone at the start, and the file's key changes of added chains would be lost.
+
+## A pending chain can be recovered
+
+After the loss of every disk, an added chain without a block in the backup had no base for a record. Its nodes needed `node --initialize`, and could
+then sign twice in a view. The cause was wider: a shard reached block version 4, which has the recovery fields, only with its first mint. So a pending
+shard could neither apply a record nor accept the root's, even with intact disks.
+
+| Option | Result |
+|---|---|
+| A record of the root that retires the chains which it has never cited | Not built. It needs a new rule in every verifier, and chains that can be removed |
+| Block 0 of an added chain has version 4, and can be the base of a record | Built. An added chain has no older blocks to stay compatible with, and it takes the ordinary steps |
 
 ## Not built
 
 - Changes of the fee, a treasury key, the gateway operators and the protocol version. Each needs a rule for the transactions in flight at the change.
 - The load generator places no members on added shards.
-- The root's recovery needs the acceptance of a pending shard, which may have minted a seal without a report yet. After the loss of every disk,
-  the nodes of such a shard must be initialized again. The fix is a record that retires the chains that the root has never cited.
-- Not tested: the web wallet across a growth, a network that commit 9e9d0dd wrote, and more than 6 shards.
+- Not tested: the web wallet across a growth, and more than 6 shards.
 - `wallet create --shard PENDING` reports unreachable gateways. A wallet whose network file has an undone configuration prints a lag of `u64::MAX`.
 
 ## Details as of release 0.4.0

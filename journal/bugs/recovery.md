@@ -125,3 +125,19 @@
 - **Test.** `the_root_does_not_resume_below_a_block_that_a_shard_has_minted`.
 - **Cost.** A resume of the root with fewer than 4 voters needs 7 running nodes of every other chain. They prove only the height: the blocks must still come from a gateway or a backup.
 - **Regression.** A model that tested the fix found that a zone with slow disks waited for a stopped shard node longer than the root waited for the zone. After 7 answers a node now waits only half an epoch. No test of the project shows this.
+
+## `recovery apply` called an applied record unsigned
+
+- **Found by** simulation seed 126, at 70d75270.
+- **Symptom.** All nodes lost power just after a record's block. `apply` said that no seat had signed, so the simulated operators discarded the proposal, and every new one failed with `ChainIsRunning`.
+- **Cause.** A silent seat counted as one that had not signed. `apply` also read the heads and the signatures in two rounds, and a node drops its signature once it has applied the record.
+- **Fix.** One round of statuses answers both questions. `TooFewSigners` now means too few even with all silent seats, and `SilentSeats` covers the rest.
+- **Test.** `an_applied_record_is_not_reported_as_unsigned_while_its_signers_are_down`.
+
+## Ten nodes with damaged states waited 10 s for each other
+
+- **Found by** simulation seed 134, at 70d75270. The shard finalized again 17.9 s after its last fault, and 15 s are allowed.
+- **Cause.** A node without a state searched 10 s for a snapshot before it replayed its history, although all 9 peers had answered that they had none. A Byzantine snapshot source then cost one node another 4 s.
+- **Fix.** The search ends once every peer reports no state. It still takes 10 s while one is silent or has a state.
+- **Tests.** `ten_damaged_states_are_rebuilt_from_history_without_a_wait`. Its predecessor required the wait with all 10 nodes up; `damaged_states_are_rebuilt_from_history_after_a_wait_for_a_silent_peer` keeps its assertions and times, with one node down.
+- **Limit.** A Byzantine peer can still cause the 10 s. On a long chain the replay takes far longer.

@@ -319,13 +319,7 @@ impl<'a> ChainAudit<'a> {
                     citing_chain: self.chain,
                 }));
             }
-            if let Err(cause) = self.context.adopt_configuration(&block.header)? {
-                return Ok(Some(Violation::InvalidBlock {
-                    chain: self.chain,
-                    height: block.header.height,
-                    cause: cause.into(),
-                }));
-            }
+            self.context.adopt_configuration(&block.header)?;
             let citations = self.list_pending_citations(block, &citations);
             let transaction_count = block.body.transactions().len() as u64;
             self.progress.new_transaction_count += transaction_count;

@@ -1,4 +1,8 @@
 //! Rule CONFIG-3 in the audit: it learns each configuration at the latest from the root block that records it.
+//!
+//! A configuration from the network file, the store or a gateway is provisional until the audit has executed
+//! that block, because a restore can undo it. No zone block is executed under a provisional configuration
+//! that differs from its stamp.
 
 use std::{
     collections::BTreeSet,
@@ -7,18 +11,20 @@ use std::{
 };
 
 use shardnote_protocol::{chain::ChainId, configuration::ConfigurationError, header::Header};
-use shardnote_store::StoreError;
 
-use crate::{Context, chain::ChainProgress, source::POLL_INTERVAL};
+use crate::{AuditError, Context, chain::ChainProgress, source::POLL_INTERVAL};
 
 impl Context<'_> {
     /// Restores the stored configurations. If a selected shard is still unknown, it shows each source's
     /// newest root block to that source's client, which then fetches the configurations.
-    pub(crate) fn load_configurations(&self) -> Result<(), StoreError> {
-        // Those of another network fail, and `Workspace::bind_scope` refuses their store.
-        (self.genesis)
-            .restore_configurations(&self.workspace.read_configurations()?)
-            .ok();
+    pub(crate) fn load_configurations(&self) -> Result<(), AuditError> {
+        let stored = self.workspace.read_configurations()?;
+        // Those of another network fail otherwise, and `Workspace::bind_scope` refuses their store.
+        if let Err(ConfigurationError::Conflict { number }) =
+            self.genesis.restore_configurations(&stored)
+        {
+            return Err(AuditError::UndoneConfiguration { number });
+        }
         for source in self.sources {
             if (self.options.shards.iter()).any(|shard| self.genesis.get_shard(*shard).is_none())
                 && let Ok(height) = source.fetch_tip_height(ChainId::Root)
@@ -29,36 +35,51 @@ impl Context<'_> {
         Ok(())
     }
 
-    /// Adopts and stores the configuration that the executed block with `header` records, if it has one.
-    pub(crate) fn adopt_configuration(
-        &self,
-        header: &Header,
-    ) -> Result<Result<(), ConfigurationError>, StoreError> {
-        let result = self.genesis.adopt_recorded_configuration(header);
-        if header.recorded_configuration().is_some() {
-            self.workspace.save_configurations(self.genesis)?;
+    /// Stores and adopts the configuration that the executed block with `header` records, if it has one.
+    pub(crate) fn adopt_configuration(&self, header: &Header) -> Result<(), AuditError> {
+        let Some(approved) = header.recorded_configuration() else {
+            return Ok(());
+        };
+        let (genesis, recorded) = (self.genesis, &approved.configuration);
+        let number = recorded.number;
+        // The execution has checked all other rules, so only a conflict can fail.
+        let is_adopted = genesis.restore_configurations([recorded]).is_ok();
+        if !is_adopted {
+            // The recorded configuration may give the index of an undone chain to another committee.
+            let mut changes = self.workspace.read_key_changes()?;
+            changes.retain(|known| {
+                (genesis.list_chains_at(number - 1)).any(|chain| chain == known.change.chain)
+            });
+            self.workspace.save_key_changes(&changes)?;
         }
-        Ok(result)
+        let earlier = (genesis.list_configurations()).take_while(|known| known.number < number);
+        (self.workspace).save_configurations(&Vec::from_iter(earlier.chain([recorded])))?;
+        (is_adopted.then_some(())).ok_or(AuditError::UndoneConfiguration { number })
     }
 
-    /// Waits until the configuration of a zone's `header` is known. It fails once the root's audit has
-    /// passed the time of `header`, or makes no progress, by `stall_timeout`.
+    /// Waits until the stamp of a zone's `header` is known, or the root's audit has executed the block that
+    /// records a configuration with its number. It fails once the root's audit has passed the time of
+    /// `header`, or makes no progress, by `stall_timeout`.
     pub(crate) fn wait_for_configuration(&self, header: &Header) -> Result<(), ConfigurationError> {
         let (timeout, number) = (self.options.stall_timeout, header.configuration_number());
         let end_ms = (header.context.timestamp_ms).saturating_add(timeout.as_millis() as u64);
         let (mut root_ms, mut progress_time) = (None, Instant::now());
-        while header.zone_summary().is_some()
-            && let Err(error) = self.genesis.get_stamp(number)
-        {
-            let get_time_ms = |root: &ChainProgress| root.header().context.timestamp_ms;
-            let newest_ms = self.lock_progress().get(&ChainId::Root).map(get_time_ms);
+        let Some(stamp) = header.zone_summary().and(header.stamp()) else {
+            return Ok(());
+        };
+        while self.genesis.get_stamp(number) != Ok(*stamp) {
+            let root = (self.lock_progress().get(&ChainId::Root)).map(|root| root.header().clone());
+            if root.as_ref().map(Header::configuration_number) >= Some(number) {
+                break;
+            }
+            let newest_ms = root.map(|root| root.context.timestamp_ms);
             if newest_ms != root_ms {
                 (root_ms, progress_time) = (newest_ms, Instant::now());
             } else if root_ms > Some(end_ms)
                 || progress_time.elapsed() > timeout
                 || self.is_stopping.load(Ordering::Relaxed)
             {
-                return Err(error);
+                return Err(ConfigurationError::Unknown { number });
             }
             std::thread::sleep(POLL_INTERVAL);
         }

@@ -63,12 +63,11 @@ pub enum AuditError {
     UnknownShard { shard: ShardId, shard_count: usize },
     #[error("the network file lists no usable gateway")]
     NoSource,
-    /// A `Genesis` never drops a configuration, so the caller repeats the audit with a new tracker that
-    /// has adopted `record`.
-    #[error(
-        "a recovery record of chain={} may have undone a configuration; repeat the audit", record.chain
-    )]
-    StaleConfigurations { record: Box<RecordSummary> },
+    /// The root has recorded another configuration with `number` than the known one, which a restore has
+    /// undone. The store has the recorded one. A `Genesis` never drops a configuration, so the caller
+    /// resumes with a new tracker that has only those below `number`.
+    #[error("the known configuration with number={number} is undone; resume the audit without it")]
+    UndoneConfiguration { number: u64 },
     #[error(
         "until_ms={until_ms} is not after genesis_timestamp_ms={genesis_timestamp_ms}, so the audit would cover no block; both are Unix times in milliseconds"
     )]
@@ -144,7 +143,6 @@ fn run_audit(
             genesis_timestamp_ms: genesis.timestamp_ms,
         });
     }
-    let initial_stamp = genesis.newest_stamp();
     loop {
         let context = Context {
             genesis,
@@ -171,12 +169,8 @@ fn run_audit(
             Outcome::Abandoned(record) => {
                 tracing::warn!(chain = %record.chain, "a recovery record has abandoned verified blocks, so the audit restarts from the genesis");
                 committees.adopt_record(&record);
-                workspace.delete_configurations()?;
+                workspace.save_configurations(&[])?;
                 workspace.delete_chains()?;
-                if genesis.newest_stamp() != initial_stamp {
-                    let record = Box::new(record);
-                    return Err(AuditError::StaleConfigurations { record });
-                }
             }
         }
     }

@@ -8,7 +8,7 @@
 //! | `Metadata` | `audit_chain`, chain | a [`VerifiedChain`] |
 //! | `Metadata` | `audit_scope` | the network id and the selected shards |
 //! | `Metadata` | `audit_key_changes` | what the committee tracker has learned |
-//! | `Metadata` | `audit_configurations` | the known configurations |
+//! | `Metadata` | `audit_configurations` | the configurations that the executed root blocks record |
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use shardnote_ledger::{ChainState, Citation, ReadError, StateReader, StateWrites};
@@ -18,7 +18,6 @@ use shardnote_protocol::{
     configuration::Configuration,
     digest::Digest,
     encoding::{decode, encode},
-    genesis::Genesis,
 };
 use shardnote_store::{Durability, Entry, Store, StoreError, Table, WriteBatch};
 
@@ -89,13 +88,8 @@ impl Workspace<'_> {
         Ok(self.read_value(CONFIGURATIONS_KEY)?.unwrap_or_default())
     }
 
-    pub fn save_configurations(&self, genesis: &Genesis) -> Result<(), StoreError> {
-        let configurations = Vec::from_iter(genesis.list_configurations());
+    pub fn save_configurations(&self, configurations: &[&Configuration]) -> Result<(), StoreError> {
         self.write_value(CONFIGURATIONS_KEY, &configurations)
-    }
-
-    pub fn delete_configurations(&self) -> Result<(), StoreError> {
-        self.write_value(CONFIGURATIONS_KEY, &Vec::<Configuration>::new())
     }
 
     pub fn read_chain(&self, chain: ChainId) -> Result<Option<VerifiedChain>, StoreError> {

@@ -30,10 +30,6 @@ pub enum BackupError {
         "this increment restores the root with configuration number={number}, and the network file has a later one; remove each [[configurations]] entry with a greater number from the network file of every node, gateway and command"
     )]
     LaterConfiguration { number: u64 },
-    #[error(
-        "chain={chain} was added but has no block in this increment, so there is nothing to restore; run `shardnote node --initialize` for this node, and start it before `recovery network`"
-    )]
-    PendingChain { chain: ChainId },
     #[error("the backup has no restorable block of chain={chain}")]
     NoBlock { chain: ChainId },
     #[error(

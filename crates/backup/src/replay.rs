@@ -39,7 +39,8 @@ pub struct Backup<'a> {
 /// A chain at its restore point.
 pub struct RestoredChain {
     pub state: ChainState,
-    pub certificate: Certificate,
+    /// `None` at block 0 of an added chain.
+    pub certificate: Option<Certificate>,
     /// The height of the snapshot from which the execution started, or 0.
     pub start_height: u64,
     /// The files that the execution did without. The history lacks the blocks of such an increment.
@@ -114,15 +115,20 @@ impl<'a> Backup<'a> {
         &self.manifest
     }
 
-    /// Returns the chains that a known configuration has added, and of which the backup has no entry.
+    /// Returns the chains that a known configuration has added, and whose restore point is block 0.
     pub fn list_pending_chains(&self) -> Vec<ChainId> {
-        let chains = self.committees.genesis().list_chains();
-        Vec::from_iter(chains.filter(|chain| !self.manifest.chains.contains_key(chain)))
+        let genesis = self.committees.genesis();
+        let is_pending = |chain: &ChainId| {
+            genesis.find_first_configuration(*chain) > Some(0)
+                && (self.manifest.chains.get(chain))
+                    .is_none_or(|entry| entry.restore_point.height == 0)
+        };
+        genesis.list_chains().filter(is_pending).collect()
     }
 
-    /// Fails if a node of `chain` cannot continue from this backup with the known configurations. A node
-    /// stores them, and the root's recovery would wait for the chains of one that the restore undoes.
-    pub fn check_configurations(&self, chain: ChainId) -> Result<(), BackupError> {
+    /// Fails if nodes cannot continue from this backup with the known configurations. A node stores
+    /// them, and the root's recovery would wait for the chains of one that the restore undoes.
+    pub fn check_configurations(&self) -> Result<(), BackupError> {
         let known_number = self.committees.genesis().newest_stamp().number;
         if known_number > 0 {
             let number = self.read_configuration_number()?;
@@ -130,10 +136,7 @@ impl<'a> Backup<'a> {
                 return Err(BackupError::LaterConfiguration { number });
             }
         }
-        match self.list_pending_chains().contains(&chain) {
-            true => Err(BackupError::PendingChain { chain }),
-            false => Ok(()),
-        }
+        Ok(())
     }
 
     /// Returns the number in the stamp of the root's restore point.
@@ -159,6 +162,14 @@ impl<'a> Backup<'a> {
         store: &dyn Store,
         mut history: Option<SegmentSink<'_>>,
     ) -> Result<RestoredChain, BackupError> {
+        if self.list_pending_chains().contains(&chain) {
+            return Ok(RestoredChain {
+                state: self.load_genesis_state(chain, store)?,
+                certificate: None,
+                start_height: 0,
+                damage: Vec::new(),
+            });
+        }
         let point = (self
             .manifest
             .chains
@@ -209,7 +220,7 @@ impl<'a> Backup<'a> {
             .ok_or(BackupError::MissingBlock { chain, height })?;
         Ok(RestoredChain {
             state,
-            certificate,
+            certificate: Some(certificate),
             start_height,
             damage,
         })
@@ -312,6 +323,14 @@ impl<'a> Backup<'a> {
                 }
             }
         }
+        self.load_genesis_state(chain, store)
+    }
+
+    fn load_genesis_state(
+        &self,
+        chain: ChainId,
+        store: &dyn Store,
+    ) -> Result<ChainState, BackupError> {
         let genesis = self.committees.genesis();
         store.ingest(Table::State, &mut list_checkpoint_entries(genesis, chain))?;
         let executed = create_genesis_block(genesis, chain);

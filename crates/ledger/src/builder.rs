@@ -141,7 +141,7 @@ impl<'a> BlockBuilder<'a> {
     ///
     /// Rule BLOCK-2: timestamps strictly increase, except in a correction.
     /// Rule BLOCK-5: a block's version is never below its parent's, and only the root has version 3. A
-    /// shard keeps version 2 until it mints a seal of version 4.
+    /// shard of the genesis keeps version 2 until it mints a seal of version 4.
     pub fn with_version(
         version: BlockVersion,
         genesis: &'a Genesis,
@@ -529,9 +529,14 @@ pub fn create_genesis_block(genesis: &Genesis, chain: ChainId) -> ExecutedBlock 
         committee_version: committee.version,
         ..BlockContext::default()
     };
+    // Rule BLOCK-5: an added chain can accept and apply a recovery record before its first mint.
+    let version = match genesis.find_first_configuration(chain) {
+        Some(0) => BlockVersion::V1,
+        _ => BlockVersion::V4,
+    };
     let slot = Slot {
         genesis,
-        version: BlockVersion::V1,
+        version,
         chain,
         height: 0,
         parent: *genesis.id(),

@@ -15,11 +15,11 @@ use std::fs::{self, File};
 const STAGING_DIRECTORY: &str = "restore.tmp";
 
 /// Calls `fill` with the node's network, an empty store and an empty history of its chain. `fill` must load
-/// the entries of the certified head that it returns. The node's log is neither read nor written, so a
-/// node without one still counts as having lost its votes (rule START-1).
+/// the entries of the head that it returns, with a certificate unless that is block 0. The node's log is neither
+/// read nor written, so a node without one still counts as having lost its votes (rule START-1).
 pub fn restore_data_directory<E: From<NodeError>>(
     config: &NodeConfig,
-    fill: impl FnOnce(&Network, &dyn Store, &History) -> Result<(ChainState, Certificate), E>,
+    fill: impl FnOnce(&Network, &dyn Store, &History) -> Result<(ChainState, Option<Certificate>), E>,
 ) -> Result<(), E> {
     let network = config.load_network()?;
     let membership = config.load_membership(&network)?;
@@ -43,10 +43,7 @@ pub fn restore_data_directory<E: From<NodeError>>(
         let store = open_store(staging_directory)?;
         let history = open_history(&staging, &membership)?;
         let (state, certificate) = fill(&network, &*store, &history)?;
-        let record = HeadRecord {
-            state,
-            certificate: Some(certificate),
-        };
+        let record = HeadRecord { state, certificate };
         (history.sync())
             .and_then(|()| write_restored_head(&network.genesis, &*store, &record))
             .map_err(NodeError::from)?;

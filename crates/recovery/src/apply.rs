@@ -5,10 +5,11 @@ use shardnote_api::recovery::{Proposal, RecoveryRequest, RecoveryResponse};
 use shardnote_protocol::{
     certificate::{HeaderProof, Linked, Segment},
     chain::ChainId,
+    genesis::QUORUM_SIZE,
     recovery::{Acceptance, RecoveryRecord, SignedRecord, list_citing_chains},
 };
 
-use crate::{Coordinator, Endpoints, RecoveryError};
+use crate::{Coordinator, Endpoints, RecoveryError, seats::SeatStatuses};
 
 impl<E: Endpoints> Coordinator<'_, E> {
     /// Returns `record` with the signatures that its nodes hold.
@@ -16,12 +17,31 @@ impl<E: Endpoints> Coordinator<'_, E> {
         &self,
         record: &RecoveryRecord,
     ) -> Result<SignedRecord, RecoveryError> {
-        let statuses = self.fetch_statuses(record.chain).await;
+        self.assemble_approvals(record, &self.fetch_statuses(record.chain).await)
+    }
+
+    /// A silent seat may have signed `record`, or applied it. So the signatures are known to be too few
+    /// only if they would be with all silent seats.
+    fn assemble_approvals(
+        &self,
+        record: &RecoveryRecord,
+        statuses: &SeatStatuses,
+    ) -> Result<SignedRecord, RecoveryError> {
+        let create_error = |signer_indexes: Vec<u8>| {
+            let silent_indexes = statuses.list_silent_indexes();
+            match signer_indexes.len() + silent_indexes.len() {
+                QUORUM_SIZE.. => RecoveryError::SilentSeats {
+                    signer_indexes,
+                    silent_indexes,
+                },
+                _ => RecoveryError::TooFewSigners { signer_indexes },
+            }
+        };
         let approvals = (statuses.list_answers())
             .filter_map(|(index, status)| Some((index, &status.signed_record.as_ref()?.approval)));
         let approval =
             (self.assemble_certificate(record.chain, &record.compute_digest(), approvals))
-                .map_err(|signer_indexes| RecoveryError::TooFewSigners { signer_indexes })?;
+                .map_err(create_error)?;
         let record = record.clone();
         Ok(SignedRecord { record, approval })
     }
@@ -34,13 +54,15 @@ impl<E: Endpoints> Coordinator<'_, E> {
         stopped_records: Vec<SignedRecord>,
     ) -> Result<u64, RecoveryError> {
         let (record, chain) = (&proposal.record, proposal.record.chain);
-        if self.find_applied_head(record).await.is_none() {
-            let signed = self.collect_approvals(record).await?;
+        // A node drops its signature once it has applied the record, so one status must answer both questions.
+        let statuses = self.fetch_statuses(chain).await;
+        if statuses.find_applied_head(record).is_none() {
+            let signed = self.assemble_approvals(record, &statuses)?;
             let acceptance = self.wait_for_acceptance(signed, stopped_records).await?;
             self.certify_record_block(proposal, acceptance).await?;
         }
         for _ in 0..self.max_poll_count {
-            if let Some(head) = self.find_applied_head(record).await
+            if let Some(head) = self.fetch_statuses(chain).await.find_applied_head(record)
                 && head.header.context.view > record.first_view()
             {
                 return Ok(head.header.height);
@@ -52,7 +74,8 @@ impl<E: Endpoints> Coordinator<'_, E> {
 
     /// Tells whether `record` is the last one of its chain.
     pub async fn is_applied(&self, record: &RecoveryRecord) -> bool {
-        self.find_applied_head(record).await.is_some()
+        let statuses = self.fetch_statuses(record.chain).await;
+        statuses.find_applied_head(record).is_some()
     }
 
     /// Returns the timestamp of the proposal's base, unless the chain has continued.
@@ -62,12 +85,6 @@ impl<E: Endpoints> Coordinator<'_, E> {
         (notarized.chain(statuses.list_heads().map(|head| &head.header)))
             .find(|header| header.compute_digest() == proposal.record.base_digest)
             .map(|header| header.context.timestamp_ms)
-    }
-
-    async fn find_applied_head(&self, record: &RecoveryRecord) -> Option<HeaderProof> {
-        let statuses = self.fetch_statuses(record.chain).await;
-        let head = statuses.find_newest_head()?;
-        (head.header.last_record()?.digest == record.compute_digest()).then(|| head.clone())
     }
 
     async fn fetch_heads(&self, chains: &[ChainId]) -> Vec<HeaderProof> {

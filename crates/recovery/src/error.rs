@@ -64,6 +64,13 @@ pub enum RecoveryError {
     )]
     TooFewSigners { signer_indexes: Vec<u8> },
     #[error(
+        "the seats with silent_indexes={silent_indexes:?} do not answer, and may have signed or applied this record; those with signer_indexes={signer_indexes:?} have signed it. Keep the proposal, start them or let other nodes sign, and repeat the command"
+    )]
+    SilentSeats {
+        signer_indexes: Vec<u8>,
+        silent_indexes: Vec<u8>,
+    },
+    #[error(
         "these chains have not accepted the record yet: {}. Each of them and its zone must be running, or for the root's record have signed one that follows it; repeat the command then",
         join_items(chains)
     )]

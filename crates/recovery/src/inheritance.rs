@@ -16,7 +16,7 @@ use crate::seats::SeatStatuses;
 /// then cut off, which must not stop the others.
 pub(crate) fn list_inherited_records<'a>(
     genesis: &Genesis,
-    (chain, head): (ChainId, Option<&Header>),
+    (chain, head): (ChainId, &Header),
     root_record: Option<&SignedRecord>,
     neighbors: impl Iterator<Item = &'a (ChainId, SeatStatuses)>,
 ) -> Vec<RecordSummary> {
@@ -25,8 +25,7 @@ pub(crate) fn list_inherited_records<'a>(
         (ChainId::Shard(_), ChainId::Zone(_)) => Vec::new(),
         (_, ChainId::Root) => proof.header.list_required_records(genesis, chain),
         _ => Vec::from_iter(
-            (proof.header.last_record().cloned())
-                .filter(|record| head.is_none_or(|head| can_inherit(head, record))),
+            (proof.header.last_record().cloned()).filter(|record| can_inherit(head, record)),
         ),
     });
     let mut records = Vec::from_iter(root_record.map(|signed| signed.record.summarize()));

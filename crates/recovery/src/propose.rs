@@ -7,6 +7,7 @@ use shardnote_api::{
     ApiError, ChainTip,
     recovery::{NotarizedBranch, Proposal, RecoveryRequest, RecoveryResponse, SeatStatus},
 };
+use shardnote_ledger::create_genesis_block;
 use shardnote_protocol::{
     block::Block,
     certificate::Linked,
@@ -73,7 +74,8 @@ impl<E: Endpoints> Coordinator<'_, E> {
 
         let sources = list_block_sources(&tips, zones);
         let statuses = self.synchronize_nodes(chain, &sources).await;
-        let head = select_common_head(chain, &statuses)?;
+        let genesis_header = create_genesis_block(genesis, chain).block.header;
+        let head = select_common_head(chain, &statuses)?.unwrap_or(&genesis_header);
         let inherited_records = list_inherited_records(
             genesis,
             (chain, head),
@@ -81,10 +83,12 @@ impl<E: Endpoints> Coordinator<'_, E> {
             citing_chains.iter().chain(&children),
         );
         let branch = (self.find_notarized_branch(chain, head, &inherited_records)).await;
-        let base = branch.blocks.last().map(|block| &block.header).or(head);
-        let base = base.ok_or(RecoveryError::NoBlock { chain })?;
-        base.recovery_fields()
-            .ok_or(RecordError::OldBlockVersion { chain })?;
+        let base = branch.blocks.last().map_or(head, |block| &block.header);
+        match (base.recovery_fields(), base.height) {
+            (Some(_), _) => {}
+            (None, 0) => return Err(RecoveryError::NoBlock { chain }),
+            (None, _) => return Err(RecordError::OldBlockVersion { chain }.into()),
+        }
         if let Some(record) = (inherited_records.iter()).find(|record| !can_inherit(base, record)) {
             let (applied_chain, height) = (record.chain, base.height);
             return Err(RecoveryError::AbandonedCitation {
@@ -146,7 +150,7 @@ impl<E: Endpoints> Coordinator<'_, E> {
     async fn find_notarized_branch(
         &self,
         chain: ChainId,
-        head: Option<&Header>,
+        head: &Header,
         inherited_records: &[RecordSummary],
     ) -> NotarizedBranch {
         let (mut blocks, mut notarizations) = (BTreeMap::new(), Vec::new());
@@ -230,11 +234,10 @@ fn select_common_head(
 fn collect_branch(
     blocks: &BTreeMap<Digest, Block>,
     mut digest: Digest,
-    head: Option<&Header>,
+    head: &Header,
 ) -> Option<Vec<Block>> {
-    let (head_digest, mut branch) = (head.map(Header::compute_digest), Vec::<Block>::new());
-    let is_first = |block: &Block| head.is_none() && block.header.height == 1;
-    while Some(digest) != head_digest && !branch.last().is_some_and(is_first) {
+    let (head_digest, mut branch) = (head.compute_digest(), Vec::new());
+    while digest != head_digest {
         let block = blocks.get(&digest)?;
         digest = block.header.parent;
         branch.push(block.clone());

@@ -7,6 +7,7 @@ use shardnote_protocol::{
     chain::ChainId,
     digest::Digest,
     genesis::{COMMITTEE_SIZE, QUORUM_SIZE},
+    recovery::RecoveryRecord,
 };
 
 use crate::{Coordinator, Endpoints};
@@ -17,6 +18,18 @@ pub(crate) struct SeatStatuses(pub Vec<Option<SeatStatus>>);
 impl SeatStatuses {
     pub fn list_answers(&self) -> impl Iterator<Item = (u8, &SeatStatus)> {
         ((0..).zip(&self.0)).filter_map(|(index, status)| Some((index, status.as_ref()?)))
+    }
+
+    pub fn list_silent_indexes(&self) -> Vec<u8> {
+        Vec::from_iter(
+            ((0..).zip(&self.0)).filter_map(|(index, status)| status.is_none().then_some(index)),
+        )
+    }
+
+    /// Returns the newest head if `record` is its last one.
+    pub fn find_applied_head(&self, record: &RecoveryRecord) -> Option<&HeaderProof> {
+        let head = self.find_newest_head()?;
+        (head.header.last_record()?.digest == record.compute_digest()).then_some(head)
     }
 
     pub fn list_heads(&self) -> impl Iterator<Item = &HeaderProof> {

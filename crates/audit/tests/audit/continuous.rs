@@ -111,49 +111,6 @@ fn restarts_after_a_record_has_abandoned_a_verified_block() {
     );
 }
 
-/// The record might have undone the configuration, and the root could then record another with its number.
-#[test]
-fn keeps_no_learned_configuration_after_a_record_has_abandoned_a_verified_block() {
-    let (mut ledger, store) = (create_ledger(), MemoryStore::default());
-    let audit_from_genesis = |ledger: &TestLedger| {
-        let options = AuditOptions {
-            shards: &[],
-            start_timestamp_ms: ledger.now_ms,
-            covers_tips: true,
-            get_time_ms: &|| ledger.now_ms,
-            stall_timeout: Duration::ZERO,
-            report_progress: &|_, _| {},
-        };
-        let committees = CommitteeTracker::new(create_ledger().network.genesis, &[]);
-        audit_network(&committees, &[&create_source(ledger)], &store, &options)
-    };
-    let mut abandoned = create_ledger();
-    let approved = abandoned.network.propose_growth(&[0]);
-    abandoned.record_configuration(&approved).unwrap();
-    let signed = ledger.create_record(ChainId::Root, 1);
-    assert!(
-        audit_from_genesis(&abandoned)
-            .unwrap()
-            .violations
-            .is_empty()
-    );
-
-    for shard in [SHARD, ShardId(1)] {
-        ledger
-            .accept_record(ChainId::Shard(shard), &signed)
-            .unwrap();
-    }
-    ledger.apply_record(&signed.record).unwrap();
-    let approved = ledger.network.propose_growth(&[1]);
-    ledger.record_configuration(&approved).unwrap();
-    assert!(matches!(
-        audit_from_genesis(&ledger),
-        Err(AuditError::StaleConfigurations { .. })
-    ));
-    let report = audit_from_genesis(&ledger).unwrap();
-    assert!(report.violations.is_empty(), "{report:?}");
-}
-
 /// A source whose ledger the test replaces.
 struct LiveSource(RwLock<LedgerSource>);
 

@@ -32,9 +32,8 @@ use shardnote_command::{
 use shardnote_protocol::{
     chain::ShardId,
     committee_tracker::CommitteeTracker,
-    genesis::{Genesis, NetworkKind},
+    genesis::{Genesis, GenesisParameters, NetworkKind},
     network::Network,
-    recovery::RecordSummary,
 };
 use shardnote_store::FjallStore;
 use tempfile::TempDir;
@@ -219,7 +218,7 @@ async fn run_follower(
     tokio::task::spawn_blocking(task).await?
 }
 
-/// Starts again from the configurations of `network` whenever a recovery record may have undone a later one.
+/// Resumes without each configuration of `network` that a restore has undone.
 fn audit_through_gateways(
     network: &Network,
     settings: &AuditSettings,
@@ -227,18 +226,25 @@ fn audit_through_gateways(
     runtime: &Handle,
     mut observer: Option<ReportObserver<'_>>,
 ) -> Result<AuditReport> {
-    let mut records: Vec<RecordSummary> = Vec::new();
+    let mut first_undone_number = u64::MAX;
     loop {
-        let genesis = Arc::new(Genesis::clone(&network.genesis));
-        let committees = CommitteeTracker::new(genesis, &network.key_changes);
-        for record in &records {
-            committees.adopt_record(record);
-        }
+        let genesis = Genesis::try_from(GenesisParameters::clone(&network.genesis))?;
+        let configurations = network.genesis.list_configurations();
+        genesis.restore_configurations(
+            configurations.take_while(|configuration| configuration.number < first_undone_number),
+        )?;
+        let committees = CommitteeTracker::new(Arc::new(genesis), &network.key_changes);
         let observer = (observer.as_mut()).map(|observer| &mut **observer as ReportObserver<'_>);
         let result =
             audit_with_committees(network, &committees, settings, store, runtime, observer);
         match result.as_ref().err().and_then(anyhow::Error::downcast_ref) {
-            Some(AuditError::StaleConfigurations { record }) => records.push((**record).clone()),
+            Some(&AuditError::UndoneConfiguration { number }) => {
+                tracing::warn!(
+                    number,
+                    "a restore has undone a known configuration, so the audit resumes without it"
+                );
+                first_undone_number = first_undone_number.min(number);
+            }
             _ => return result,
         }
     }

@@ -45,7 +45,7 @@ impl RestoreCommand {
                     get_unix_time_ms(),
                 )?;
                 let (chain, sequence) = (history.chain(), backup.manifest().sequence);
-                backup.check_configurations(chain)?;
+                backup.check_configurations()?;
                 let restored = backup.restore_chain(
                     chain,
                     store,

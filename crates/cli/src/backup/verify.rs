@@ -75,7 +75,7 @@ impl VerifyCommand {
         let pending_chains = backup.list_pending_chains();
         for chain in &pending_chains {
             summary += &format!(
-                "\nIt has no block of the added chain {chain}. See \"Added chains\" in docs/backup.md before a restore."
+                "\nIt has no block of the added chain {chain}, which a restore starts from its beginning."
             );
         }
         json["pending_chains"] = serde_json::json!(pending_chains);

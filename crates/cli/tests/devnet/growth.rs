@@ -188,8 +188,8 @@ fn wallets_with_the_original_network_file_pay_across_a_growth_with_three_nodes_d
     )
     .unwrap();
     let restore = "restore --from backup --config node-0/node.toml";
-    assert_error(root, restore, "node --initialize");
     assert_error(root, &format!("{restore} --increment 0"), "has a later one");
+    assert_eq!(devnet.run(restore)["height"], 0);
     assert_error(
         root,
         "backup verify --from backup --network net/original.toml",

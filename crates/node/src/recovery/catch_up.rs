@@ -5,6 +5,7 @@ use crate::{
     NodeError,
     log::Integrity,
     membership::PeerId,
+    peers::PeerReport,
     runtime::{Runtime, run_blocking},
 };
 use commonware_macros::select;
@@ -55,7 +56,8 @@ impl<E: Runtime> Recovery<E> {
             let lag = target_height.saturating_sub(height);
             if !chain.has_state() && sources.is_empty() {
                 let (now, timeouts) = (self.context.current(), self.replica.timeouts());
-                if now > *search_end_time.get_or_insert(now + timeouts.snapshot_search) {
+                let end_time = *search_end_time.get_or_insert(now + timeouts.snapshot_search);
+                if now > end_time || !self.may_any_peer_have_state() {
                     self.reset_state().await?;
                     (withholders, search_end_time) = (Vec::new(), None);
                 }
@@ -90,11 +92,24 @@ impl<E: Runtime> Recovery<E> {
         chain.has_state() && (blocks.iter()).any(|block| block.header.parent == head.digest)
     }
 
-    /// Returns the height of each peer that answers polls and has a state.
-    fn list_source_heights(&self) -> Vec<(PeerId, u64)> {
+    /// Returns the reports of the peers that answer polls.
+    fn list_current_reports(&self) -> Vec<PeerReport> {
         let min_time = self.context.current() - self.replica.timeouts().poll_sample_lifetime;
         let mut reports = self.replica.peers.list_peers();
-        reports.retain(|report| report.has_state && report.reply_time > Some(min_time));
+        reports.retain(|report| report.reply_time > Some(min_time));
+        reports
+    }
+
+    /// Returns false if every peer reports that it has no state, so that no search can find a snapshot.
+    fn may_any_peer_have_state(&self) -> bool {
+        let reports = self.list_current_reports();
+        reports.len() < self.client.peers.len() || reports.iter().any(|report| report.has_state)
+    }
+
+    /// Returns the height of each peer that answers polls and has a state.
+    fn list_source_heights(&self) -> Vec<(PeerId, u64)> {
+        let mut reports = self.list_current_reports();
+        reports.retain(|report| report.has_state);
         reports
             .iter()
             .map(|report| (report.peer, report.height))

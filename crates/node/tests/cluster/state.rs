@@ -83,26 +83,45 @@ fn a_start_trusts_a_labelled_state_and_the_scrub_repairs_it() {
     });
 }
 
+/// Restarts each running node that has reset its state during `duration_ms`, and returns their count.
+async fn restart_reset_nodes(shard: &mut Shard, duration_ms: usize) -> usize {
+    let mut reset_count = 0;
+    for index in (0..10).cycle().take(duration_ms / 50) {
+        shard.sleep_ms(50).await;
+        if (shard.cluster.nodes.get(&get_peer(index))).is_some_and(|node| node.needs_restart()) {
+            shard.crash_nodes([index]).await;
+            shard.start_nodes([index]).await;
+            reset_count += 1;
+        }
+    }
+    reset_count
+}
+
 #[test]
-fn ten_damaged_states_are_rebuilt_from_history() {
+fn damaged_states_are_rebuilt_from_history_after_a_wait_for_a_silent_peer() {
     run_shard(61, async |shard| {
         lose_nullifier(shard, 0..10, false).await;
+        shard.crash_nodes([9]).await;
         let entries = list_entries(shard, 0);
         shard.sleep_ms(2000).await;
         assert!(
             list_entries(shard, 0) == entries,
             "a peer with a state may still answer"
         );
-        let mut reset_count = 0;
-        for index in (0..10).cycle().take(300) {
-            shard.sleep_ms(50).await;
-            if shard.cluster.nodes[&get_peer(index)].needs_restart() {
-                shard.crash_nodes([index]).await;
-                shard.start_nodes([index]).await;
-                reset_count += 1;
-            }
-        }
-        assert!(reset_count > 0);
+        assert!(restart_reset_nodes(shard, 15_000).await > 0);
+        shard.start_nodes([9]).await;
+        shard.assert_node_votes(0).await;
+        (4..10).for_each(|index| assert_entries_match_head(shard, index));
+    });
+}
+
+#[test]
+fn ten_damaged_states_are_rebuilt_from_history_without_a_wait() {
+    run_shard(61, async |shard| {
+        lose_nullifier(shard, 0..10, false).await;
+        assert!(restart_reset_nodes(shard, 2000).await > 0);
+        restart_reset_nodes(shard, 3000).await;
+        (0..10).for_each(|index| assert_eq!(shard.get_chain(index).phase(), Phase::Voting));
         shard.assert_node_votes(0).await;
         (4..10).for_each(|index| assert_entries_match_head(shard, index));
     });

@@ -57,7 +57,7 @@ pub fn run_standard_network(chains: &[ChainId], test: impl AsyncFnOnce(&mut Netw
     run_custom_network(network, chains, test);
 }
 
-fn run_custom_network(
+pub fn run_custom_network(
     network: TestNetwork,
     chains: &[ChainId],
     test: impl AsyncFnOnce(&mut Network),

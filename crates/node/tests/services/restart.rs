@@ -858,6 +858,24 @@ fn the_root_resumes_first_if_other_chains_have_stopped_too() {
     }
 }
 
+/// The operators would otherwise discard the proposal of a chain that needs no other one.
+#[test]
+fn an_applied_record_is_not_reported_as_unsigned_while_its_signers_are_down() {
+    run_standard_network(&ALL_CHAINS, async |network| {
+        network.lose_all_logs(SHARD).await;
+        let proposal = (Operators::new(network).recover_chain(network, SHARD, &[LostLog])).await;
+        network.crash_seats(SHARD, 0..10).await;
+        let result = Operators::new(network).apply_record(&proposal).await;
+        let is_unknown = matches!(result, Err(RecoveryError::SilentSeats { .. }));
+        assert!(is_unknown, "{result:?}");
+        network.start_seats(SHARD, 0..10).await;
+        Operators::new(network)
+            .apply_record(&proposal)
+            .await
+            .unwrap();
+    });
+}
+
 #[test]
 fn a_stopped_chain_recovers_with_replaced_keys() {
     run_standard_network(&ALL_CHAINS, async |network| {
