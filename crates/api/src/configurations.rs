@@ -11,19 +11,10 @@ use shardnote_protocol::configuration::ConfigurationDownload;
 use shardnote_protocol::genesis::Genesis;
 use shardnote_protocol::header::{ConfigurationStamp, Header};
 
-use crate::key_changes::KeyChangeFetcher;
+use crate::key_changes::{KeyChangeFetcher, TipSource};
 use crate::proto::{ConfigurationRequest, Empty};
 use crate::transport::{decode_message, decode_response};
 use crate::{ApiError, Transport};
-
-/// How a server shows the root's newest block.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum TipSource {
-    Gateway,
-    /// Only a node of the root has one.
-    #[cfg_attr(not(feature = "grpc"), expect(dead_code))]
-    Node,
-}
 
 fn build_response_error(error: impl std::error::Error) -> ApiError {
     ApiError::InvalidResponse {

@@ -18,9 +18,8 @@ use shardnote_protocol::network::Network;
 use shardnote_protocol::spend_context::{FollowRequest, SpendContext, SpendContextRequest};
 use shardnote_protocol::transaction::{Shape, Transaction};
 
-use crate::configurations::TipSource;
 use crate::error::sanitize_detail;
-use crate::key_changes::{CertifiedResponse, KeyChangeFetcher};
+use crate::key_changes::{CertifiedResponse, KeyChangeFetcher, TipSource};
 use crate::proto::{
     CheckpointRequest, Empty, FileChunk, Payload, ProvingKeyRequest, SegmentKind, SegmentRequest,
 };

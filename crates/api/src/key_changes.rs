@@ -15,7 +15,6 @@ use shardnote_protocol::header::Header;
 use shardnote_protocol::key_change::{ChangeId, KeyChange, count_changes};
 use shardnote_protocol::spend_context::SpendContext;
 
-use crate::configurations::TipSource;
 use crate::portable::MaybeSend;
 use crate::proto::KeyChangesRequest;
 use crate::transport::{decode_message, decode_response};
@@ -26,6 +25,15 @@ pub trait CertifiedResponse: MaybeSend + 'static {
     /// Returns each certificate with a header of the chain that it claims. Those inside block bodies do
     /// not count.
     fn list_certificates(&self) -> Vec<(&Header, &Certificate)>;
+}
+
+/// How a server shows the root's newest block.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum TipSource {
+    Gateway,
+    /// Only a node of the root has one.
+    #[cfg_attr(not(feature = "grpc"), expect(dead_code))]
+    Node,
 }
 
 /// Adds the key changes and configurations that responses need to a tracker, from the server that sent

@@ -13,28 +13,12 @@ use tokio::time::{Instant, sleep};
 use super::shedding::ReadBacklog;
 
 use super::quota::{ClientQuota, SMALL_CLIENT_BYTES};
+use super::shortage::SHORTAGE_POLL_INTERVAL;
 use crate::MIN_RESPONSE_BYTES_PER_SECOND;
 
 /// A connection that takes less than [`PROGRESS_BYTES`] in this time is stalled.
 const STALL_DURATION: Duration = Duration::from_millis(500);
 const PROGRESS_BYTES: usize = MIN_RESPONSE_BYTES_PER_SECOND as usize / 2;
-/// The period in which a waiting request renews its [`Shortage`], and a stalled connection checks it.
-pub(super) const SHORTAGE_POLL_INTERVAL: Duration = Duration::from_millis(100);
-
-/// When a request last waited for the memory of other connections.
-#[derive(Default)]
-pub(super) struct Shortage(Mutex<Option<Instant>>);
-
-impl Shortage {
-    pub fn renew(&self) {
-        *self.0.lock().expect("no update panics") = Some(Instant::now());
-    }
-
-    fn is_current(&self) -> bool {
-        (self.0.lock().expect("no update panics"))
-            .is_some_and(|time| time.elapsed() < 2 * SHORTAGE_POLL_INTERVAL)
-    }
-}
 
 /// The unsent responses of one connection.
 pub(super) struct Backlog {

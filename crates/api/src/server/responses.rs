@@ -9,10 +9,10 @@ use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore, watch};
 use tokio::task::{JoinError, JoinSet, spawn_blocking};
 use tokio::time::{Instant, sleep};
 
-use super::backlog::SHORTAGE_POLL_INTERVAL;
 use super::clients::CONCURRENT_READS;
 use super::quota::ClientQuota;
 use super::scheduler::Priority;
+use super::shortage::SHORTAGE_POLL_INTERVAL;
 use crate::ApiError;
 
 /// A connection may exceed its client's limit only while less than one part in this many of

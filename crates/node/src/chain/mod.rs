@@ -1,6 +1,7 @@
 //! The local copy of the finalized chain: its head and its history.
 
 mod cited_blocks;
+mod configuration_state;
 mod head;
 mod history;
 mod repair;
@@ -10,11 +11,9 @@ mod writer;
 pub use head::Head;
 pub(crate) use head::{HeadRecord, get_lower_bound};
 
-use crate::{
-    NodeError, configurations::ConfigurationState, membership::get_leader_index,
-    participation::Participation, watch::Watch,
-};
+use crate::{NodeError, membership::get_leader_index, participation::Participation, watch::Watch};
 use commonware_utils::sync::Mutex;
+use configuration_state::ConfigurationState;
 use head::Failure;
 use repair::Doubts;
 use shardnote_history::{History, migrate_archive};

@@ -1,10 +1,6 @@
 //! The messages between a chain and its parent, and who sends them to whom.
 
-use super::{
-    ParentProgress,
-    batches::{BatchOutputs, OutputsRequest},
-    root_blocks::{RootRequest, RootResponse},
-};
+use super::payloads::{BatchOutputs, OutputsRequest, ParentProgress, RootRequest, RootResponse};
 use crate::{PeerId, timing::Timeouts, transport::ChannelSender};
 use borsh::{BorshDeserialize, BorshSerialize};
 use shardnote_protocol::{

@@ -3,48 +3,20 @@
 //! Both parts are certified, so a faulty sender can only withhold them. Like seals, they are pushed
 //! by all four senders and only the newest matters.
 
-use super::message::{Cursor, Message};
+use super::{
+    message::{Cursor, Message},
+    payloads::ParentProgress,
+};
 use crate::{
     FinalizedChain, PeerId,
     runtime::{Runtime, run_blocking},
     transport::ChannelSender,
     watch::Watch,
 };
-use borsh::{BorshDeserialize, BorshSerialize};
 use shardnote_protocol::{
     block::Body, certificate::HeaderProof, compact::NetworkStatus, header::Summary,
 };
 use std::{sync::Arc, time::Duration};
-
-/// The newest blocks of a zone and of the root, with the shard statuses that they hold.
-#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(crate) struct ParentProgress {
-    pub zone: Option<Arc<HeaderProof>>,
-    pub root: Option<Arc<NetworkStatus>>,
-}
-
-impl ParentProgress {
-    /// Returns the parts that are newer than those of `known`, if there is one.
-    pub fn select_newer(&self, known: &Self) -> Option<Self> {
-        let [zone, root] = self.heights();
-        let [known_zone, known_root] = known.heights();
-        (zone > known_zone || root > known_root).then(|| Self {
-            zone: self.zone.clone().filter(|_| zone > known_zone),
-            root: self.root.clone().filter(|_| root > known_root),
-        })
-    }
-
-    /// Adopts the parts that `newer` has.
-    pub fn merge_newer(&mut self, newer: Self) {
-        self.zone = newer.zone.or(self.zone.take());
-        self.root = newer.root.or(self.root.take());
-    }
-
-    fn heights(&self) -> [u64; 2] {
-        let root = self.root.as_ref().map(|status| &status.proof);
-        [self.zone.as_deref(), root].map(|proof| proof.map_or(0, |proof| proof.header.height))
-    }
-}
 
 /// On a zone or the root: sends its progress to the child chains.
 pub(super) struct ProgressPublisher {

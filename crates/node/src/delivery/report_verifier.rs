@@ -3,8 +3,8 @@
 use super::{
     BatchStore,
     buffer::ReportBuffer,
+    error::InvalidMessage,
     message::{MAX_MESSAGE_REPORT_COUNT, MAX_REPORT_SIZE, Report},
-    router::InvalidMessage,
 };
 use shardnote_protocol::{
     chain::ChainId, committee_tracker::CommitteeTracker, encryption::COMPACT_OUTPUT_SIZE,

@@ -1,10 +1,11 @@
 use super::{
     BatchStore, ParentProgress,
     buffer::{MAX_CHILD_REPORT_COUNT, ReportBuffer},
+    error::InvalidMessage,
     message::{Cursor, Message, Report},
     report_verifier::ReportVerifier,
     reporter::find_first_height,
-    router::{InvalidMessage, adopt_progress},
+    router::adopt_progress,
     subscription::{Outcome, Subscription},
 };
 use crate::{Backlog, EntrySource, Parent, watch::Watch};

@@ -1,8 +1,8 @@
 //! The verified transactions that wait for a block. No two of them conflict.
 
 use super::{
-    class::ByClass, controller::Waiting, debits::DebitIndex, gossip::RelayState, queue::Source,
-    recent::RecentMap,
+    class::ByClass, controller::Waiting, debits::DebitIndex, queue::Source, recent::RecentMap,
+    relay::RelayState,
 };
 use shardnote_ledger::Account;
 use shardnote_protocol::{

@@ -1,6 +1,5 @@
 //! The messages of the recovery channel, between members of one committee unless stated otherwise.
 
-use super::key_changes::KeyChangeMessage;
 use crate::chain::HeadRecord;
 use borsh::{BorshDeserialize, BorshSerialize};
 use shardnote_protocol::{
@@ -9,6 +8,7 @@ use shardnote_protocol::{
     chain::ChainId,
     configuration::Configuration,
     genesis::COMMITTEE_SIZE,
+    key_change::{ChangeId, KeyChange},
 };
 use shardnote_store::Entry;
 use std::ops::Range;
@@ -115,4 +115,22 @@ pub(crate) struct Testimony {
     pub certificate: Option<Vec<u8>>,
     /// Whether that view has reached the peer's own start bound.
     pub has_passed_bound: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) enum KeyChangeMessage {
+    Announcement(Announcement),
+    /// Asks for the changes from `first_index`.
+    Request {
+        first_index: u32,
+    },
+    Page(Vec<KeyChange>),
+}
+
+/// What the sender knows of one committee.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Announcement {
+    /// Only between members of that committee can it be a change that is not in effect.
+    pub last_change: ChangeId,
+    pub effective_change: Option<ChangeId>,
 }

@@ -58,7 +58,7 @@ pub fn check_recovery_message(genesis: &Arc<Genesis>, bytes: &[u8]) -> bool {
         }),
         recovery::Message::KeyChanges(
             chain,
-            crate::recovery::key_changes::KeyChangeMessage::Page(page),
+            crate::recovery::message::KeyChangeMessage::Page(page),
         ) => {
             let committees = CommitteeTracker::new(genesis.clone(), &[]);
             committees.add_candidates(chain, None, &page).is_ok()

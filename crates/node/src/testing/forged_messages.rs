@@ -4,8 +4,8 @@ use crate::{
     FinalizedChain,
     delivery::message::{self as delivery, Cursor},
     recovery::{
-        key_changes::{Announcement, KeyChangeMessage},
         message::{self as recovery, Request, Response, Testimony},
+        message::{Announcement, KeyChangeMessage},
     },
 };
 use rand::{

@@ -20,37 +20,4 @@ mod tests;
 pub(super) use server::start_output_servers;
 pub use store::BatchStore;
 
-use borsh::{BorshDeserialize, BorshSerialize};
-use shardnote_protocol::{
-    chain::ShardId, digest::Digest, encryption::CompactOutput, settlement::BatchHeader,
-};
-use std::sync::Arc;
-
-/// Identifies everything that the check of a batch's outputs depends on.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
-pub(crate) struct BatchId {
-    shard: ShardId,
-    height: u64,
-    contents_digest: Digest,
-}
-
-/// The outputs of one batch.
-pub(crate) type BatchOutputs = (BatchId, Arc<Vec<CompactOutput>>);
-
-/// From one zone node to another.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(crate) struct OutputsRequest {
-    /// Of the block that cites the batches.
-    pub zone_height: u64,
-    pub ids: Vec<BatchId>,
-}
-
-impl BatchId {
-    pub fn from_header(batch: &BatchHeader) -> Self {
-        Self {
-            shard: batch.source_shard,
-            height: batch.height,
-            contents_digest: Digest::from_value("shardnote 4 batch contents", &batch.contents),
-        }
-    }
-}
+use super::payloads::{BatchId, BatchOutputs, OutputsRequest};

@@ -20,27 +20,7 @@ pub use archive::RootArchive;
 pub(super) use collector::{RootBlockCollector, RootBlockError};
 pub(super) use publisher::{RootBlockPublisher, RootDemand};
 
-use borsh::{BorshDeserialize, BorshSerialize};
-use shardnote_protocol::{block::Block, certificate::Segment};
-use std::{ops::Range, sync::Arc};
+use super::payloads::{RootRequest, RootResponse};
 
 /// Rule RELAY-1: a relayed seal needs this many of the newest blocks. It also limits one request.
 const WINDOW_BLOCK_COUNT: u64 = 32;
-
-/// From a zone node to a root node.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(crate) enum RootRequest {
-    /// Send the newest blocks of these heights that fit one message.
-    Blocks(Range<u64>),
-    /// Whether to push each proposal.
-    Subscription(bool),
-}
-
-/// From a root node to a zone node.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(crate) enum RootResponse {
-    /// A block that may never become final. Only a seal can verify it.
-    Proposal(Arc<Block>),
-    /// Empty if the sender lacks the last requested height.
-    Blocks(Vec<Segment<Block>>),
-}

@@ -4,37 +4,21 @@
 //! that 4 members announce, because a correct one has applied it. The change takes effect once 7 announce
 //! it: 4 of them are correct, so every correct member will repeat it and then count 7 too.
 
-use crate::membership::PeerId;
-use borsh::{BorshDeserialize, BorshSerialize};
+use crate::{
+    membership::PeerId,
+    recovery::message::{Announcement, KeyChangeMessage},
+};
 use shardnote_protocol::{
     certificate::CertificateError,
     chain::ChainId,
     committee_tracker::CommitteeTracker,
     genesis::{QUORUM_SIZE, WEAK_QUORUM_SIZE},
-    key_change::{ChangeId, KeyChange, count_changes},
+    key_change::{ChangeId, count_changes},
 };
 use std::{
     collections::BTreeMap,
     time::{Duration, SystemTime},
 };
-
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(crate) enum KeyChangeMessage {
-    Announcement(Announcement),
-    /// Asks for the changes from `first_index`.
-    Request {
-        first_index: u32,
-    },
-    Page(Vec<KeyChange>),
-}
-
-/// What the sender knows of one committee.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Announcement {
-    /// Only between members of that committee can it be a change that is not in effect.
-    pub last_change: ChangeId,
-    pub effective_change: Option<ChangeId>,
-}
 
 /// The state of the exchange with each peer, for each chain.
 pub(in crate::recovery) struct KeyChangeExchange {
