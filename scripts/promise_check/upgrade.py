@@ -7,7 +7,7 @@ from pathlib import Path
 from .checks import compare_values
 from .clients import OPENING_BALANCE, Wallet, draw_payment
 from .devnet import Devnet, list_nodes, map_concurrently
-from .recorder import Json
+from .recorder import Json, format_amount
 from .scenario import LOAD_EPOCH_COUNT, OUTAGE_MARGIN_EPOCH_COUNT, Scenario
 
 ANCHOR_WINDOW_EPOCH_COUNT = 120
@@ -69,6 +69,7 @@ class UpgradeScenario(Scenario):
             self._run_shard_outage()
         self._complete_payments()
         self._read_final_state()
+        self._add_shard()
 
     def _wait_for_load(self) -> None:
         """The generator counts the replicas of each chain when it ends, so no chain may be down."""
@@ -155,3 +156,22 @@ class UpgradeScenario(Scenario):
         payment.send_once("--allow-delay")
         self.members.append(self.light)
         self.wallets.append(self.light)
+
+    def _add_shard(self) -> None:
+        """The collector has the network file of the old release, and pays the added shard."""
+        self._start_phase("the upgraded network adds a shard")
+        self.devnet.run_action("grow", "--shards", "3")
+        member = Wallet(self.recorder, "added-member", 2, opening_balance=0)
+        member.create_keys()
+        amount = format_amount(LIGHT_FUNDING)
+        arguments = ["--to", member.address, "--amount", amount, "--allow-delay"]
+        status = self.collector.run_action("send", *arguments).require_reply()["status"]
+        balance = member.run_action("balance").require_reply()["private"]
+        audit = self.devnet.inspect_network("audit").require_reply()
+        self.upgrade_cases.extend(
+            [
+                compare_values("payment to the added shard", status, "settled"),
+                compare_values("balance on the added shard", balance, amount),
+                compare_values("audited chain_count", len(audit["chains"]), 5),
+            ]
+        )
