@@ -2,6 +2,7 @@
 """Prints where the time of a run went, as Markdown tables, from the files of `sample_host.py`."""
 
 import argparse
+import contextlib
 import gzip
 import json
 import re
@@ -24,7 +25,7 @@ class Process:
 
     @property
     def tier(self) -> str:
-        match = re.search(r"ingest|serving|sync|gateway", self.name)
+        match = re.search(r"ingest|serving|sync|shard-gateway", self.name)
         return match[0] if match else self.name.partition("-")[0]
 
     @property
@@ -38,8 +39,11 @@ def subtract(last: dict[str, float], first: dict[str, float], divisor: int) -> d
 
 def read_processes(path: Path, start: int, end: int) -> list[Process]:
     """Leaves out the processes that have started or stopped between `start` and `end`."""
-    with gzip.open(path, "rt") as lines:
-        snapshots = {snapshot["second"]: snapshot for snapshot in map(json.loads, lines)}
+    snapshots = {}
+    # The file of a host that has lost power has no end.
+    with gzip.open(path, "rt") as lines, contextlib.suppress(EOFError):
+        for snapshot in map(json.loads, lines):
+            snapshots[snapshot["second"]] = snapshot
     if start not in snapshots or end not in snapshots:
         return []
     first, last, processes = snapshots[start], snapshots[end], []
