@@ -268,6 +268,7 @@ def check_scopes(client, headers_by_scope):
     for (path, method), scopes in operations.items():
         assert "invoice" not in scopes or re.fullmatch(r"post /v1/requests|\w+ /v1/requests/\{id\}(/cancel)?", f"{method} {path}"), path
         assert "read" not in scopes or method == "get", path
+        assert "spend" not in scopes or not path.startswith("/v1/approvals"), path
 
 
 def check_administration(client, directory, admin):

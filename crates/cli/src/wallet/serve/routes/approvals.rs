@@ -21,10 +21,8 @@ struct ApprovalList {
 
 pub(super) fn add_routes(api: &mut Api) {
     api.add_route(&[Scope::Approve, Scope::Read], routes!(list_approvals));
-    api.add_route(
-        &[Scope::Approve, Scope::Read, Scope::Spend],
-        routes!(get_approval),
-    );
+    // Not for `Spend`: the approval of a payment with `all` states the balance.
+    api.add_route(&[Scope::Approve, Scope::Read], routes!(get_approval));
     api.add_route(&[Scope::Approve], routes!(approve_spending));
     api.add_route(&[Scope::Approve], routes!(reject_spending));
 }
