@@ -38,6 +38,7 @@ Write one file for each design decision, and list it here. Add a bug as a sectio
 - [Delivery between chains](delivery.md)
 - [Outputs in a zone's consensus](zone-outputs.md)
 - [Zone signatures](zone-signatures.md). **Removed before any release.**
+- [The CPU time of a zone node and a root node](zone-block-rate.md)
 - [Zone nodes keep the root's recent blocks](root-blocks-in-zones.md)
 
 ### Recovery and key changes
