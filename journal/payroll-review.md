@@ -37,6 +37,8 @@ A copy without names shows such a change as a joiner and a leaver, and says so.
 
 - "The last payroll" is the newest one that paid more than half as many of the file's addresses as any did. The newest of all
   would be a one-row correction, or another department.
+- The first version looked for a changed address only in that payroll. A model that tested it paid a new address after one month's
+  absence, and in a row added to a first payroll. An unpaired employee is now looked up in every payroll, through an index of names and numbers.
 - An outlier is 5 times away from each of the employee's last 3 wages. A shifted decimal mark gives at least 10. With only the last
   wage, every regular month after a correction would be an outlier.
 - Equal wages are no evidence of a duplicate. The warning needs a respelled id (`2027-1`), or every wage with its memo in the last 5 days.

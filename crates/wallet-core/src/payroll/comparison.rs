@@ -4,10 +4,12 @@ use std::collections::HashMap;
 
 use serde::Serialize;
 use shardnote_protocol::{address::Address, amount::Amount, chain::NetworkId};
-use unicode_normalization::UnicodeNormalization;
 use utoipa::ToSchema;
 
-use crate::{payment::Payee, store::Employee};
+use crate::{
+    payment::Payee,
+    store::{Employee, fold_text},
+};
 
 /// A shifted decimal mark changes a wage by a factor of at least 10, and a raise by far less than this.
 const MIN_OUTLIER_RATIO: u64 = 5;
@@ -59,19 +61,6 @@ struct Key<'a> {
     number: Option<String>,
     name: Option<String>,
     address: Option<&'a Address>,
-}
-
-/// Ignores letter case, punctuation, the order of words, and the leading zeros that a spreadsheet removes.
-pub(super) fn fold_text(text: &str) -> Option<String> {
-    let text = text.nfkc().flat_map(char::to_lowercase).collect::<String>();
-    let mut words: Vec<_> = (text.split(|character: char| !character.is_alphanumeric()))
-        .filter(|word| !word.is_empty())
-        .map(|word| word.trim_start_matches('0'))
-        .collect();
-    if !text.contains(char::is_numeric) {
-        words.sort_unstable();
-    }
-    (!words.is_empty()).then(|| words.join(" "))
 }
 
 impl EmployeeWage {

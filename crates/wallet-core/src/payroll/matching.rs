@@ -75,6 +75,9 @@ impl Matching {
     /// Stores the employees of `file`. Only a run replaces that of an attempted wage, so that a file
     /// which is merely checked cannot change what the next review compares with.
     pub fn record_employees(&self, store: &Store, file: &PayrollFile, is_run: bool) -> Result<()> {
+        for ((_, output), employee) in file.rows.iter().zip(&file.employees) {
+            store.index_employee(employee, &output.address)?;
+        }
         [false, true].into_iter().try_for_each(|replaces_stored| {
             let wages = (file.digests.wage_digests.iter().zip(&file.employees))
                 .zip(&self.attempts)

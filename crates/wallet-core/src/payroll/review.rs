@@ -8,12 +8,16 @@ use utoipa::ToSchema;
 
 use super::{
     comparison::{
-        ChangedAddress, EmployeeWage, Outlier, ReviewedWage, fold_text, is_far_above, merge_wages,
+        ChangedAddress, EmployeeWage, Outlier, ReviewedWage, is_far_above, merge_wages,
         pair_employees,
     },
     matching::{Matching, PayrollFile},
 };
-use crate::{error::Result, payment::Payment, store::Store};
+use crate::{
+    error::Result,
+    payment::Payment,
+    store::{Store, fold_text},
+};
 
 /// A wage near that of one of the employee's last payrolls is no outlier, so a bonus or a correction
 /// does not make the next regular wage one.
@@ -50,8 +54,12 @@ pub(super) fn review_payroll(
     matching: &Matching,
 ) -> Result<(PayrollReview, usize)> {
     let has_due_wage = matching.list_due_rows(&file.rows).next().is_some();
+    // A new revision of the first payroll is compared with its last revision.
+    let is_revised = (matching.history.version.plan_digest())
+        .is_some_and(|digest| digest != file.digests.plan_digest);
     let Some(newest_id) = store
         .find_newest_payroll(&file.id)?
+        .or_else(|| is_revised.then(|| file.id.clone()))
         .filter(|_| has_due_wage)
     else {
         return Ok(Default::default());
@@ -83,7 +91,7 @@ pub(super) fn review_payroll(
     let review = PayrollReview {
         previous_id: Some(previous_id.to_string()),
         repeats_id: repetition.map(|(id, _)| id.to_string()),
-        ..compare_wages(store, &wages, &previous_wages, &earlier_wages)
+        ..compare_wages(store, &wages, &previous_wages, &earlier_wages)?
     };
     Ok((review, repetition.map_or(0, |(_, wage_count)| wage_count)))
 }
@@ -138,12 +146,31 @@ fn sum_recent_payrolls(wages: &[Payment]) -> Vec<u64> {
     sums.into_iter().map(|(_, sum)| sum).collect()
 }
 
+/// Returns the last wage of the employee in any payroll, unless one has gone to the address of `wage`.
+fn find_wage_at_other_address(store: &Store, wage: &EmployeeWage) -> Result<Option<EmployeeWage>> {
+    let payments = store.list_employee_wages(&wage.employee)?;
+    let is_address_known =
+        (payments.iter()).any(|payment| payment.address() == Some(&wage.address));
+    Ok(payments
+        .last()
+        .filter(|_| !is_address_known)
+        .and_then(|payment| {
+            Some(EmployeeWage {
+                line_number: None,
+                employee: wage.employee.clone(),
+                address: payment.address()?.clone(),
+                amount: payment.amount,
+                is_due: false,
+            })
+        }))
+}
+
 fn compare_wages(
     store: &Store,
     wages: &[EmployeeWage],
     previous_wages: &[EmployeeWage],
     earlier_wages: &EarlierWages,
-) -> PayrollReview {
+) -> Result<PayrollReview> {
     let describe = |wage: &EmployeeWage| wage.describe(store.account.genesis.id());
     let pairs = pair_employees(wages, previous_wages);
     let paired_indexes: HashSet<_> = pairs.iter().flatten().collect();
@@ -162,7 +189,11 @@ fn compare_wages(
     let order_leaver = |wage: &ReviewedWage| (wage.employee.name.clone(), wage.to.clone());
     review.leavers.sort_by_cached_key(order_leaver);
     for (wage, pair) in wages.iter().zip(&pairs).filter(|(wage, _)| wage.is_due) {
-        let previous = pair.map(|index| &previous_wages[index]);
+        let earlier_wage = match pair {
+            Some(_) => None,
+            None => find_wage_at_other_address(store, wage)?,
+        };
+        let previous = (pair.map(|index| &previous_wages[index])).or(earlier_wage.as_ref());
         match previous {
             None => review.joiners.push(describe(wage)),
             Some(previous) if previous.address != wage.address => {
@@ -188,7 +219,7 @@ fn compare_wages(
                 previous_amount: Amount(amount),
             }));
     }
-    review
+    Ok(review)
 }
 
 /// Returns a payroll that `file` seems to repeat, and how many of the due wages it has paid.

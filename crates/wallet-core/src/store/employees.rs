@@ -4,7 +4,8 @@ use std::collections::HashMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;
-use shardnote_protocol::{digest::Digest, text::PaymentId};
+use shardnote_protocol::{address::Address, digest::Digest, text::PaymentId};
+use unicode_normalization::{UnicodeNormalization, char::is_combining_mark};
 use utoipa::ToSchema;
 
 use super::{Store, sql::Blob};
@@ -34,9 +35,40 @@ pub struct Employee {
 
 shardnote_protocol::impl_redacted_debug!(Employee);
 
+/// Ignores letter case, accents, punctuation, the order of words, and the leading zeros that a spreadsheet removes.
+pub(crate) fn fold_text(text: &str) -> Option<String> {
+    let text = text
+        .nfkd()
+        .filter(|&character| !is_combining_mark(character))
+        .flat_map(char::to_lowercase)
+        .collect::<String>();
+    let mut words: Vec<_> = (text.split(|character: char| !character.is_alphanumeric()))
+        .filter(|word| !word.is_empty())
+        .map(|word| word.trim_start_matches('0'))
+        .collect();
+    if !text.contains(char::is_numeric) {
+        words.sort_unstable();
+    }
+    (!words.is_empty()).then(|| words.join(" "))
+}
+
 impl Employee {
     pub fn is_unknown(&self) -> bool {
         self.name.is_empty() && self.number.is_empty()
+    }
+
+    fn list_identifiers(&self) -> impl Iterator<Item = String> {
+        [&self.number, &self.name]
+            .into_iter()
+            .filter_map(|text| fold_text(text))
+    }
+
+    /// The numbers decide if both are known, and otherwise the names.
+    fn is_same_person(&self, other: &Self) -> bool {
+        match (fold_text(&self.number), fold_text(&other.number)) {
+            (Some(number), Some(other_number)) => number == other_number,
+            _ => fold_text(&self.name).is_some_and(|name| Some(name) == fold_text(&other.name)),
+        }
     }
 
     /// Returns `number` as a cell. An integer that a spreadsheet keeps unchanged gets no apostrophe,
@@ -70,6 +102,38 @@ impl Store<'_> {
         groups.into_iter().try_for_each(|(digest, employees)| {
             (self.sql).execute_statement(sql, &[&Blob(id), &Blob(digest), &Blob(employees)])
         })
+    }
+
+    /// Lets [`Self::list_employee_wages`] find the wages of `employee` at `address`.
+    pub(crate) fn index_employee(&self, employee: &Employee, address: &Address) -> Result<()> {
+        let sql = "INSERT OR IGNORE INTO employee_addresses VALUES (?1, ?2)";
+        (employee.list_identifiers()).try_for_each(|identifier| {
+            self.sql
+                .execute_statement(sql, &[&identifier, &Blob(address)])
+        })
+    }
+
+    /// Returns the paid wages of `employee` in all payrolls, oldest first. One may appear twice.
+    pub(crate) fn list_employee_wages(&self, employee: &Employee) -> Result<Vec<Payment>> {
+        let mut wages = Vec::new();
+        for identifier in employee.list_identifiers() {
+            let sql = "SELECT address FROM employee_addresses WHERE identifier = ?1";
+            for address in self
+                .sql
+                .query_rows(sql, &[&identifier], |row| row.get_blob::<Address>(0))?
+            {
+                for wage in self.list_wages_to_address(&address)? {
+                    if wage.status.is_live()
+                        && wage.amount > 0
+                        && self.read_employee(&wage)?.is_same_person(employee)
+                    {
+                        wages.push(wage);
+                    }
+                }
+            }
+        }
+        wages.sort_by_key(|wage| wage.height.unwrap_or(u64::MAX));
+        Ok(wages)
     }
 
     /// Returns the employee of `payment`, which is unknown unless that is a wage of a file that this

@@ -6,3 +6,10 @@ CREATE TABLE wage_employees (
     employees BLOB NOT NULL,
     PRIMARY KEY (id, wage_digest)
 ) STRICT, WITHOUT ROWID;
+
+-- The addresses that those files have listed for each folded name and number, whether paid or not.
+CREATE TABLE employee_addresses (
+    identifier TEXT NOT NULL,
+    address BLOB NOT NULL,
+    PRIMARY KEY (identifier, address)
+) STRICT, WITHOUT ROWID;

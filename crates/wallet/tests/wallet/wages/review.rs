@@ -164,6 +164,30 @@ async fn correction_is_not_the_payroll_to_compare_with() {
 }
 
 #[tokio::test]
+async fn known_employee_with_a_new_address_is_found_in_any_payroll() {
+    let (_harness, employer, staff) = pay_january().await;
+    let added = format!("{JANUARY} 2/Bo/z/20000");
+    assert_eq!(
+        staff.review(&employer, "2027-01", &added).await,
+        "address:5 outlier:5"
+    );
+    staff.pay(&employer, "suppliers", "//s/200").await;
+    staff.plan(&employer, "draft", "7/Eve/y/200").await;
+    for (text, expected) in [
+        ("2/Bo/z/200", "leaver: address:1"),
+        ("/BÓ/z/2", "leaver: address:1 outlier:1"),
+        ("9/Bo/z/200", "joiner:1 leaver:"),
+        ("7/Eve/z/200", "joiner:1 leaver:"),
+    ] {
+        assert_eq!(
+            staff.review(&employer, "2027-04", text).await,
+            expected,
+            "{text}"
+        );
+    }
+}
+
+#[tokio::test]
 async fn another_copy_learns_the_names_from_a_dry_run_and_keeps_them() {
     let (harness, _employer, staff) = pay_january().await;
     let copy = restore_employer(&harness, "copy").await;
