@@ -366,6 +366,8 @@ pub enum WalletError {
     TillNeedsScan,
     #[error("the sale was already confirmed at {}", format_timestamp(*timestamp_ms))]
     SaleAlreadyConfirmed { timestamp_ms: u64 },
+    #[error("the shop has refunded all or part of this sale, so it cannot be confirmed")]
+    SaleReturned,
     #[error("the request with this id is cancelled")]
     RequestCancelled,
     #[error("the invoice has received a payment, so it cannot be cancelled")]

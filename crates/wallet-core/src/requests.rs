@@ -76,6 +76,8 @@ pub struct RequestEntry {
     /// The sum of the settled payments.
     pub received: Amount,
     pub payment_count: usize,
+    /// Whether this directory has cancelled the invoice, also if it was paid after that.
+    pub cancelled: bool,
     /// The receipt numbers of an invoice's payments. It is empty for a standing request.
     pub receipts: Vec<ReceiptNumber>,
     /// What the wallet has returned of an invoice's payments. `None` for a standing request, and in a till.
@@ -135,6 +137,7 @@ pub(crate) fn build_entry(store: &Store, id: &PaymentId, uri: &PaymentUri) -> Re
         .map(|&receipt| store.sum_sale_refunds(receipt));
     let returned = Amount(refund_totals.sum::<Result<_>>()?);
     Ok(RequestEntry {
+        cancelled: is_cancelled,
         receipts,
         returned: (!is_standing && store.account.till_key.is_none()).then_some(returned),
         outcome: (!is_standing).then_some(outcome),

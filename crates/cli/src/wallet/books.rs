@@ -77,6 +77,7 @@ fn format_totals(date: &str, till: &str, totals: &Totals) -> String {
         fees,
         ..
     } = totals;
+    let returned = returned.map_or_else(|| "-".into(), String::from);
     format!(
         "{date:<12}{till:<14} {sale_count:>9} {sales:>14} {returned:>12} {other_income:>13} {payments:>14} {fees:>9}\n"
     )

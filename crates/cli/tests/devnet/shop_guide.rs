@@ -84,6 +84,7 @@ pub fn check_shop_guide(devnet: &TestDevnet, supplier: &str) {
         (confirmation.as_str(), "sale_already_confirmed"),
         (foreign_sale.as_str(), "unknown_sale"),
         ("till refund --order order-19", "till_restricted"),
+        ("shop sale --order counter --confirm", "sale_returned"),
         ("shop refund --order order-17", "refund_exceeds_sale"),
         ("shop refund --order order-17 --amount 0", "zero_amount"),
         ("shop cancel-request --id order-17", "request_already_paid"),

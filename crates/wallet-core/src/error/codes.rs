@@ -199,6 +199,8 @@ define_error_codes! {
         "An employee of the payroll has a new address. Review it with `--dry-run`, and pass its `plan_digest` as `--approve`.",
     Self::SaleAlreadyConfirmed { .. } => Conflict "sale_already_confirmed"
         "A cashier has already confirmed this sale in this directory. The message has the time.",
+    Self::SaleReturned => Conflict "sale_returned"
+        "The sale has a refund, so it cannot be confirmed. `sale` shows the amounts.",
     Self::ShardNotUpgraded => Unavailable "shard_not_upgraded"
         "The wallet's shard has no block of the current version yet.",
     Self::Stale { .. } => Unavailable "stale"

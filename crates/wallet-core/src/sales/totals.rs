@@ -19,9 +19,11 @@ pub struct Totals {
     pub sale_count: u64,
     /// Incoming private payments, without refunds of the wallet's own purchases.
     pub sales: Amount,
-    pub return_count: u64,
+    /// Null in a till, which sees no refund.
+    pub return_count: Option<u64>,
     /// Refunds of sales. Each counts for the day on which it was made, and for the till of its sale.
-    pub returned: Amount,
+    /// Null in a till.
+    pub returned: Option<Amount>,
     pub other_income: Amount,
     /// All other outgoing payments that have reached their payee or still can.
     pub payments: Amount,
@@ -53,10 +55,22 @@ pub struct SalesStatement {
 shardnote_protocol::impl_redacted_debug!(Totals, StatementRow, SalesStatement);
 
 impl Totals {
+    fn create_empty(store: &Store) -> Self {
+        let sees_refunds = store.account.till_key.is_none();
+        Self {
+            return_count: sees_refunds.then_some(0),
+            returned: sees_refunds.then_some(Amount(0)),
+            ..Self::default()
+        }
+    }
+
     fn add(&mut self, total: &BookTotal) {
         let (amount, count) = match total.category {
             Category::Sale => (&mut self.sales, Some(&mut self.sale_count)),
-            Category::Return => (&mut self.returned, Some(&mut self.return_count)),
+            Category::Return => (
+                self.returned.get_or_insert_default(),
+                Some(self.return_count.get_or_insert_default()),
+            ),
             Category::OtherIncome => (&mut self.other_income, None),
             Category::Payment => (&mut self.payments, None),
         };
@@ -74,7 +88,8 @@ impl Totals {
                 .map(|amount| i128::from(amount.0))
                 .sum::<i128>()
         };
-        sum(&[self.sales, self.other_income]) - sum(&[self.returned, self.payments, self.fees])
+        sum(&[self.sales, self.other_income])
+            - sum(&[self.returned.unwrap_or_default(), self.payments, self.fees])
     }
 }
 
@@ -109,7 +124,8 @@ pub(super) fn build_statement(store: &Store, scope: &SalesScope) -> Result<Sales
     let till_names: BTreeMap<_, _> = tills
         .map(|till| (till.index, till.name.to_string()))
         .collect();
-    let (mut earlier_totals, mut totals) = (Totals::default(), Totals::default());
+    let empty_totals = Totals::create_empty(store);
+    let (mut earlier_totals, mut totals) = (empty_totals, empty_totals);
     let mut rows = BTreeMap::<_, Totals>::new();
     for (time_ms, total) in sum_days(store, scope, times_ms.end)? {
         let is_selected = (till_indexes.as_ref()).is_none_or(|indexes| {
@@ -122,7 +138,7 @@ pub(super) fn build_statement(store: &Store, scope: &SalesScope) -> Result<Sales
         } else if is_selected {
             let till = total.till_index.and_then(|index| till_names.get(&index));
             rows.entry((scope.get_date(time_ms), till))
-                .or_default()
+                .or_insert(empty_totals)
                 .add(&total);
             totals.add(&total);
         }
@@ -137,7 +153,7 @@ pub(super) fn build_statement(store: &Store, scope: &SalesScope) -> Result<Sales
     let opening_balance = earlier_totals.compute_balance_change();
     let rows = rows
         .into_iter()
-        .filter(|(_, totals)| *totals != Totals::default());
+        .filter(|(_, totals)| *totals != empty_totals);
     Ok(SalesStatement {
         opening_balance: to_balance(opening_balance),
         rows: Vec::from_iter(rows.map(|((date, till), totals)| StatementRow {

@@ -56,8 +56,11 @@ impl Store<'_> {
         )
     }
 
-    /// Fails if the sale with `receipt` is confirmed already.
+    /// Fails if the sale with `receipt` has a refund, or is confirmed already.
     pub fn confirm_sale(&self, receipt: ReceiptNumber) -> Result<()> {
+        if self.sum_sale_refunds(receipt)? > 0 {
+            return Err(WalletError::SaleReturned);
+        }
         if let Some(timestamp_ms) = self.read_confirmation_time(receipt)? {
             return Err(WalletError::SaleAlreadyConfirmed { timestamp_ms });
         }

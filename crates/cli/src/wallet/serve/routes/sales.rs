@@ -68,7 +68,7 @@ async fn get_sale(State(service): State<Service>, Path(receipt): Path<String>) -
 /// Records that a cashier has accepted a sale
 ///
 /// The token also needs the scope `read`. 404 unknown_sale: the payment has not arrived. 409 sale_already_confirmed: this directory has
-/// confirmed it before, at the time in the message.
+/// confirmed it before, at the time in the message. 409 sale_returned: it has a refund.
 #[utoipa::path(post, path = "/v1/sales/{receipt}/confirm", responses((status = 200, body = SaleEntry)))]
 async fn confirm_sale(
     State(service): State<Service>,

@@ -18,7 +18,7 @@ use crate::wallet::serve::approvals::Approval;
     Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema, ValueEnum,
 )]
 pub enum EventType {
-    /// An invoice has received its whole amount
+    /// An invoice that is not cancelled has received its whole amount
     #[serde(rename = "invoice.paid")]
     #[value(name = "invoice.paid")]
     InvoicePaid,
@@ -86,10 +86,11 @@ pub(super) async fn build_payment_messages(
         ));
     }
     if event_types.contains(&EventType::InvoicePaid)
+        && entry.till.is_none()
         && let Some(Ok(request_id)) = entry.request_id.as_deref().map(str::parse)
     {
         match wallet.get_request(request_id).await {
-            Ok(request) if request.outcome == Some(Outcome::Paid) => {
+            Ok(request) if request.outcome == Some(Outcome::Paid) && !request.cancelled => {
                 messages.push(Message::new(
                     EventType::InvoicePaid,
                     &[&address, &request.id],
@@ -100,7 +101,7 @@ pub(super) async fn build_payment_messages(
             Err(error) if !matches!(error.kind(), ErrorKind::NotFound | ErrorKind::Conflict) => {
                 return Err(error);
             }
-            // The invoice is underpaid, or another copy or a till has issued it.
+            // The invoice is underpaid or cancelled, or another copy has issued it.
             _ => {}
         }
     }
