@@ -49,3 +49,26 @@ amount once any copy had refunded a part.
 A till's address holds only 6 bytes of a hash of the id. Importing each till's list would keep the join that shops complained of, and a
 transaction per sale would cost a fee. So the request carries the encrypted id, and the payer copies it into the unused end of the memo. It
 needs no authenticator, because the shop derives the address from it. If id and memo exceed 63 bytes, only a lookup by id works.
+
+## The statement
+
+Each entry of the history also has a narrow row with its time, till, category, amount and fee, under one covering index. A statement sums
+that index day by day, so it decodes no payment and works in any time zone. Stored daily totals would be faster, but every rescan and status
+change would have to correct them. They were not built.
+
+`shardnote-bench statement` wrote 1 million sales and 142,858 sweeps into a wallet, over 365 days and 20 tills, without transactions or
+proofs. The commands ran on 4 cores of a 32-core machine with a load average of 230 to 370, so the wall times are mostly waits for a core.
+The wallet has the devnet's cheap key derivation; the normal one adds about 0.2 s.
+
+| Command | CPU seconds | Wall seconds |
+|---|---|---|
+| `statement`, in the benchmark | Not measured | 1.83, 1.79, 2.73 |
+| `statement`, again | 0.78, 0.65, 0.72 | 4.45, 2.54, 3.26 |
+| `statement` of an empty wallet with the normal key derivation, alternately | 0.27, 0.27, 0.28 | 1.21, 1.35, 0.99 |
+| `sales` of one day, 2,740 rows | 0.12 | 0.59 |
+| `sales --csv` of one month, 84,932 rows | 1.82 | 7.21 |
+
+## What a trial found
+
+A refunded sale could still be confirmed, a till's statement showed its refunds as zero, and a cancelled invoice that was paid anyway sent
+`invoice.paid`. All three are fixed, except that a till cannot learn of a refund.
