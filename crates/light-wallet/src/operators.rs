@@ -25,6 +25,8 @@ pub(crate) const TIMEOUT_EPOCH_COUNT: u32 = 3;
 const DOWNLOAD_TIMEOUT_FACTOR: u32 = 5;
 /// If most gateways time out, the device's link is slow, and the timeout grows by this factor.
 const SLOW_LINK_TIMEOUT_FACTOR: u32 = 10;
+/// For this many epochs after an operator has failed as a peer, it is the last choice as an entry gateway.
+const SUSPICION_EPOCH_COUNT: u32 = 32;
 /// The timer of a call that follows tag lookups has this many ticks in an epoch.
 pub(crate) const CALL_TICKS_PER_EPOCH: u32 = 100;
 /// The timer of a request that follows the decoding of outputs has this many ticks in an epoch.
@@ -42,6 +44,8 @@ pub(crate) struct OperatorPool {
 struct PoolState {
     /// In order of preference as peers. A suspected operator moves to the end.
     operators: Vec<Arc<Operator>>,
+    /// The last peer that was replaced, and when.
+    suspected_peer: Option<(Arc<Operator>, Duration)>,
     timeout: Duration,
     last_reply_at: Duration,
 }
@@ -115,6 +119,7 @@ impl OperatorPool {
             operators: operators.into_iter().map(Arc::new).collect(),
             timeout: context.get_epoch_duration(TIMEOUT_EPOCH_COUNT),
             last_reply_at: Duration::ZERO,
+            suspected_peer: None,
         };
         Self {
             context,
@@ -156,7 +161,7 @@ impl OperatorPool {
     where
         F: Future<Output = Result<T, AttemptError>>,
     {
-        let (gateways, attempt) = (&self.context.gateways.list_by_preference(), &attempt);
+        let (gateways, attempt) = (&self.list_gateways(), &attempt);
         self.run_attempts(true, |gateway| async move {
             let value = attempt(Arc::clone(&gateway)).await?;
             // An operator that has lost as an entry gateway would also delay a query as a peer.
@@ -180,7 +185,7 @@ impl OperatorPool {
         let fast_timeout = self.context.get_epoch_duration(TIMEOUT_EPOCH_COUNT);
         let attempt = &attempt;
         let run_attempts = || {
-            let mut gateways = self.context.gateways.list_by_preference();
+            let mut gateways = self.list_gateways();
             if let Some(url) = self.lock_affinity_url() {
                 gateways.sort_by_key(|gateway| gateway.url != *url);
             }
@@ -253,6 +258,10 @@ impl OperatorPool {
             _ => None,
         };
         let suspected_peer = suspected_peer.filter(|_| has_other_peers);
+        if let Some(peer) = suspected_peer {
+            let now = self.context.clock.monotonic_time();
+            self.lock_state().suspected_peer = Some((Arc::clone(peer), now));
+        }
         self.demote_operator(suspected_peer.unwrap_or(&group.entry_operator));
         suspected_peer.is_some()
     }
@@ -336,6 +345,18 @@ impl OperatorPool {
             tick,
         )))
         .await;
+    }
+
+    /// Returns all gateways in order of preference. Those of a suspected peer would cost a timeout.
+    fn list_gateways(&self) -> Vec<Arc<Gateway>> {
+        let (context, suspect) = (&self.context, self.lock_state().suspected_peer.clone());
+        let mut gateways = context.gateways.list_by_preference();
+        if let Some((operator, time)) = suspect
+            && context.clock.measure_since(time) < context.get_epoch_duration(SUSPICION_EPOCH_COUNT)
+        {
+            gateways.sort_by_key(|gateway| operator.urls.iter().any(|url| gateway.has_url(url)));
+        }
+        gateways
     }
 
     /// Returns `entry` with the preferred peers among the other operators.

@@ -45,7 +45,7 @@ struct PeerSource {
     request: CohortRequest,
     /// The index of a gateway, and its stream.
     stream: Option<(usize, AnswerStream)>,
-    /// The gateways that have refused or ended the stream.
+    /// The gateways that have refused or ended the stream since the last answer.
     failed_indexes: Vec<usize>,
 }
 
@@ -198,9 +198,11 @@ impl PeerSource {
                 }
             };
             if let Some(Ok(answer)) = message {
-                let next_position = answer.as_ref().map_or(0, TableAnswer::end_position);
-                for (position, _) in &mut self.request.queries {
-                    *position = next_position.max(*position);
+                if let Some(answer) = &answer {
+                    for (position, _) in &mut self.request.queries {
+                        *position = answer.end_position().max(*position);
+                    }
+                    self.failed_indexes.clear();
                 }
                 self.stream = Some((gateway_index, stream));
                 return Ok(answer);

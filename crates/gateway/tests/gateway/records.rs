@@ -10,6 +10,7 @@ use shardnote_pir::{
 use shardnote_protocol::tag::LookupKey;
 
 use crate::harness::*;
+use crate::mock_node::reserve_port;
 use crate::operator_network::{DEFAULT_PEERS, OperatorNetwork, derive_operator_key};
 
 async fn create_reader(operators: &OperatorNetwork) -> RecordReader {
@@ -129,6 +130,37 @@ async fn streams_the_certified_record_of_a_key_and_names_a_failed_peer() {
         (counts.into_iter().flatten().sum::<f64>() >= 4.0).then_some(())
     })
     .await;
+}
+
+#[tokio::test]
+async fn stream_continues_at_another_gateway_of_a_peer() {
+    let mut operators = OperatorNetwork::start().await;
+    let (data_directory, key_file) = (operators.get_data_directory(4), operators.write_key_file(1));
+    let second_gateway = operators.network.start_gateway_with(|config| {
+        (config.data_directory, config.key_file) = (data_directory, Some(key_file));
+    });
+    let second_gateway = operators.gateways[4].insert(second_gateway.await).address;
+    // Proxy 4 is the second URL of operator 1. It fails at first, so the stream starts at the other.
+    let closed_port = reserve_port();
+    operators.proxy_targets[4].send_replace(closed_port.local_addr().ok());
+    operators.wait_for_tables().await;
+    let mut reader = create_reader(&operators).await;
+    let (query, request) = create_request(&operators, &reader, [7; 16], DEFAULT_PEERS);
+    let client = operators.entry_gateway().client.clone();
+    let mut replies = client.follow_records(&request).await.unwrap();
+    for _ in 0..2 {
+        operators.network.run_epochs(2);
+        while reader.next_position() < operators.frontier().leaf_count() {
+            match replies.next().await.unwrap().unwrap() {
+                RecordReply::Update(update) => {
+                    _ = reader.accept_update(&query, *update, |_| true).unwrap()
+                }
+                reply => assert_eq!(reply, RecordReply::Heartbeat),
+            }
+        }
+        operators.proxy_targets[4].send_replace(Some(second_gateway));
+        operators.gateways[1] = None;
+    }
 }
 
 #[tokio::test]

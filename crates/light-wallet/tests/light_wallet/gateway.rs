@@ -71,6 +71,10 @@ pub enum Fault {
     NoFences,
     /// Its streams of records have checkpoints, and no answers.
     WithholdAnswers,
+    /// Like that, but the first answer follows in the update with which the wallet's timeout ends.
+    DelayFirstAnswer,
+    /// It no longer has the record tables, as after a restart.
+    ExpiredTables,
     /// It inverts a bit of each record, after a valid MAC.
     CorruptRecords,
     /// Its streams of records have invalid certificates.
@@ -150,7 +154,8 @@ impl MemoryGateway {
             ledger.update_records();
             (ledger.records).start_cohort(&ledger.operators, index, vec![request])
         };
-        let replies = stream::unfold((world, cohort), move |(world, mut cohort)| async move {
+        let state = (world, cohort, None);
+        let replies = stream::unfold(state, move |(world, mut cohort, mut delayed)| async move {
             tokio::time::sleep(ROUND_TRIP_TIME).await;
             let replies = {
                 let mut ledger = world.lock_ledger();
@@ -158,7 +163,7 @@ impl MemoryGateway {
                 cohort.take_replies(&ledger.records, &ledger.operators, started_at.elapsed())
             };
             let fault = world.get_fault(index);
-            let replies = replies.into_iter().filter_map(move |(_, reply)| {
+            let replies = replies.into_iter().filter_map(|(_, reply)| {
                 let reply = match (fault, reply) {
                     (Some(Fault::Silent | Fault::SilentPeers), _) => return None,
                     (Some(Fault::Unreachable), _) | (_, Err(_)) => {
@@ -166,6 +171,16 @@ impl MemoryGateway {
                         return Some(Err(ApiError::Unreachable { detail }));
                     }
                     (Some(Fault::Stale { .. } | Fault::Frozen), _) => RecordReply::Heartbeat,
+                    (Some(Fault::ExpiredTables), _) => RecordReply::Expired,
+                    (Some(Fault::DelayFirstAnswer), Ok(RecordReply::Update(mut update))) => {
+                        let time_ms = update.proof.header.active_time_ms().unwrap();
+                        let answer = update.answers.drain(..).next();
+                        let (first_ms, answer) = delayed.get_or_insert((time_ms, answer));
+                        if Duration::from_millis(time_ms - *first_ms) > 3 * EPOCH {
+                            update.answers.extend(answer.take());
+                        }
+                        RecordReply::Update(update)
+                    }
                     (Some(fault), Ok(RecordReply::Update(mut update))) => {
                         update.answers.retain(|_| fault != Fault::WithholdAnswers);
                         for answer in update
@@ -184,7 +199,10 @@ impl MemoryGateway {
                 };
                 Some(Ok(encode_reply(&reply)))
             });
-            Some((stream::iter(replies), (world, cohort)))
+            Some((
+                stream::iter(Vec::from_iter(replies)),
+                (world, cohort, delayed),
+            ))
         });
         replies.flatten().boxed()
     }

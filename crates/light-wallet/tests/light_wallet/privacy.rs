@@ -1,7 +1,7 @@
 //! Rules PRIV-3 and LIGHT-4: the sequence, sizes and times of calls show neither that a wallet was
 //! paid nor where it pays, whatever its entry gateway does.
 
-use std::{cell::OnceCell, collections::HashSet, time::Duration};
+use std::{cell::OnceCell, collections::HashSet, sync::OnceLock, time::Duration};
 
 use prost::Message;
 use shardnote_api::proto::Payload;
@@ -15,6 +15,7 @@ use shardnote_protocol::{
     request::RequestKind::Invoice,
 };
 use shardnote_wallet_core::{PaymentStatus::Settled, RequestEntry};
+use tokio::time::Instant;
 
 use crate::{
     gateway::{FOLLOW_RECORDS_METHOD, Fault},
@@ -311,6 +312,54 @@ async fn failover_and_periodic_sync_of_a_wait_show_no_payment() {
     assert_eq!(
         [count_calls("FollowRecords"), count_calls("GetManifest")],
         [3, 3]
+    );
+}
+
+/// Rule RECORD-6: the update that holds the record is also the one for which the wallet leaves its stream.
+#[tokio::test(start_paused = true)]
+async fn time_at_which_a_failed_stream_closes_shows_no_payment() {
+    let world = World::start().await;
+    let (paid, unpaid) = (world.create_wallet().await, world.create_wallet().await);
+    let (invoice, shown_at, started_at) = (OnceCell::new(), OnceLock::new(), Instant::now());
+    world.set_fault(0, Some(Fault::DelayFirstAnswer));
+    let watch = async |process: &Device, is_payee: bool| {
+        let (entry, uri) = process.issue_entry(Invoice, None).await.unwrap();
+        if is_payee {
+            invoice.set(uri).unwrap();
+        }
+        // The first update then has several tables.
+        tokio::time::sleep_until(started_at + 5 * EPOCH).await;
+        let record_payment = |entry: &RequestEntry| {
+            if entry.payment_count > 0 {
+                shown_at.get_or_init(|| started_at.elapsed());
+            }
+        };
+        let watch = process.watch_request(entry.id.parse().unwrap(), 7 * EPOCH, record_payment);
+        watch.await.unwrap();
+    };
+    let pay_before_wait = async {
+        world.wait_for_epochs(1).await;
+        world.save_income(REMOTE_SHARD, invoice.get().unwrap(), 50);
+        for _ in 0..10 {
+            world.wait_for_epochs(1).await;
+            world.save_traffic(3);
+        }
+    };
+    let (paid_trace, unpaid_trace, ()) = tokio::join!(
+        biased;
+        observe_process(&paid, Honest, async |process| watch(process, true).await),
+        observe_process(&unpaid, Honest, async |process| watch(process, false).await),
+        pay_before_wait,
+    );
+    assert_eq!(paid_trace.calls, unpaid_trace.calls);
+    let streams = (paid_trace.calls.iter()).filter(|call| call.method == "FollowRecords");
+    let [failed, next] = Vec::from_iter(streams)[..] else {
+        panic!("calls={:?}", paid_trace.calls);
+    };
+    let shown_at = *shown_at.get().unwrap();
+    assert!(
+        failed.ended_at - EPOCH / 5 < shown_at && shown_at <= next.started_at,
+        "shown_at={shown_at:?} failed={failed:?}"
     );
 }
 

@@ -102,6 +102,7 @@ async fn wait_survives_the_failure_of_each_operator() {
         Fault::Silent,
         Fault::CorruptAnswers,
         Fault::OtherTables,
+        Fault::ExpiredTables,
     ];
     for (fault, offset) in faults
         .into_iter()
@@ -141,6 +142,46 @@ async fn silent_operator_delays_a_new_wait_only_once() {
         let outcome = watch.await.unwrap().outcome;
         assert_eq!(outcome, Some(Outcome::Paid), "offset={offset}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn failed_peer_is_not_the_next_entry_gateway() {
+    let world = World::start().await;
+    let mut phone = world.create_wallet().await;
+    let urls = (world.network.operators.iter()).map(|operator| operator.urls[0].clone());
+    // Its peers keep the order of its viewing key, so operator 1 may be the spare.
+    for _ in 0..20 {
+        phone =
+            phone.open_with_platform(|platform, _| platform.gateway_urls = urls.clone().collect());
+        world.set_fault(0, None);
+        world.set_fault(1, Some(Fault::Silent));
+        let delay = watch_new_invoice(&phone, 9, |_, _| {
+            world.set_fault(0, Some(Fault::Unreachable));
+        });
+        delay.await;
+        let calls = world.take_calls();
+        let streams = calls.iter().filter(|call| call.method == "FollowRecords");
+        let indexes = Vec::from_iter(streams.map(|call| call.operator_index));
+        if let [0, 0, next_index, ..] = indexes[..] {
+            return assert_eq!(next_index, 2);
+        }
+        phone = world.create_wallet().await;
+    }
+    panic!("operator 1 was never a peer");
+}
+
+#[tokio::test(start_paused = true)]
+async fn wallet_changes_its_entry_gateway_only_once_while_all_are_late() {
+    let world = World::start().await;
+    let phone = world.create_wallet().await;
+    let delay = watch_new_invoice(&phone, 16, |invoice, _| {
+        (0..5).for_each(|index| world.set_fault(index, Some(Fault::WithholdAnswers)));
+        world.save_income(REMOTE_SHARD, invoice, 50);
+    });
+    assert_eq!(delay.await, None);
+    let calls = world.take_calls();
+    let streams = calls.iter().filter(|call| call.method == "FollowRecords");
+    assert_eq!(streams.count(), 2);
 }
 
 /// The wallet cannot notice a corrupt record, because one of another key looks the same.

@@ -43,6 +43,8 @@ pub struct MemoryCohort {
     /// Of each source: its operator's index, its shares, and a leaf of its next table.
     sources: Vec<(usize, CohortShares, u64)>,
     expired_members: Vec<usize>,
+    /// The index of an operator that is late, and the position after its newest table.
+    pub late_operator: Option<(usize, u64)>,
 }
 
 /// A batch with what a follower derives from it.
@@ -126,6 +128,7 @@ impl MemoryRecords {
         let peer_keys = list_peer_indexes(operators, entry_index)
             .map(|index| (operators.identities()[index].public_key(), 1));
         MemoryCohort {
+            late_operator: None,
             tracker: PeerTracker::new(self.epoch, peer_keys),
             cohort,
             entry_index,
@@ -184,6 +187,10 @@ impl MemoryCohort {
         if let Some(sources) = self.cohort.replace_sparse_sources(now) {
             self.sources = open_sources(operators, self.entry_index, sources);
         }
+        let get_table_end = |index| match self.late_operator {
+            Some((late_index, end)) if late_index == index => end,
+            _ => records.ledger.get_table_end(),
+        };
         for (source_index, (operator_index, shares, position)) in
             self.sources.iter_mut().enumerate()
         {
@@ -192,7 +199,9 @@ impl MemoryCohort {
                 continue;
             }
             self.cohort.accept_message(source_index, None, now);
-            while let Ok(Some(table)) = records.ledger.find_table(*position) {
+            while let Ok(Some(table)) = records.ledger.find_table(*position)
+                && *position < get_table_end(*operator_index)
+            {
                 let mut answer = answer_cohorts(&table, &[shares]).remove(0);
                 match fault {
                     Some(Fault::CorruptAnswers) => {
@@ -205,16 +214,16 @@ impl MemoryCohort {
                 self.cohort.accept_message(source_index, Some(answer), now);
             }
         }
-        let progress = GatewayProgress {
-            answered_position: records.ledger.get_table_end(),
-            is_full: false,
-        };
         for (peer_index, index) in list_peer_indexes(operators, self.entry_index).enumerate() {
             if operators.get_fault(index) != Some(Fault::Unreachable) {
+                let progress = GatewayProgress {
+                    answered_position: get_table_end(index),
+                    is_full: false,
+                };
                 (self.tracker).accept_progress((peer_index, 0), Some(progress), now);
             }
         }
-        let conditions = (self.tracker).compute_conditions(progress.answered_position, now);
+        let conditions = (self.tracker).compute_conditions(get_table_end(self.entry_index), now);
         let expired = self.expired_members.drain(..);
         let mut replies = Vec::from_iter(expired.map(|index| (index, Ok(RecordReply::Expired))));
         self.cohort

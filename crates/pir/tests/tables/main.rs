@@ -4,6 +4,7 @@
 mod allocator;
 mod faults;
 mod fixture;
+mod measurement;
 mod queries;
 mod records;
 mod storage;

@@ -343,6 +343,42 @@ fn failed_operator_is_named() {
     }
 }
 
+/// Peer 2 falls up to 4 s behind, or else stops after the first table.
+#[test]
+fn late_peer_fails_only_if_it_has_a_spare_or_makes_no_progress() {
+    for (has_spare, max_table_count, expected_failure_ms) in [
+        (true, 99, Some(2500)),
+        (false, 99, None),
+        (false, 1, Some(3500)),
+    ] {
+        let mut world = World::new(9);
+        (world.operators).set_fault(4, (!has_spare).then_some(Fault::Unreachable));
+        let (_, mut cohort) = world.start_wait(vec![[7; 16]]);
+        let (batch, mut failure_ms, mut answer_count) = ([world.create_batch(1)], None, 0);
+        for step_index in 1..=20u64 {
+            world.seal_batches(500, &batch);
+            world.mint_seal();
+            // Its lag grows to 4 s during the first 8 s.
+            let table_count = (step_index / 2).max(step_index.saturating_sub(8));
+            cohort.late_operator = Some((2, table_count.min(max_table_count)));
+            for (_, reply) in world.take_replies(&mut cohort, 500) {
+                match reply.unwrap() {
+                    RecordReply::Update(update) => answer_count += update.answers.len(),
+                    RecordReply::PeerFailed(PeerFailure { peer_index: 1 }) => {
+                        failure_ms = Some(step_index * 500)
+                    }
+                    reply => assert_eq!(reply, RecordReply::Heartbeat),
+                }
+            }
+        }
+        assert_eq!(failure_ms, expected_failure_ms, "has_spare={has_spare}");
+        assert!(
+            failure_ms.is_some() || answer_count == 12,
+            "answer_count={answer_count}"
+        );
+    }
+}
+
 #[test]
 fn members_that_a_failed_peer_ended_leave_the_passes_and_the_others_miss_no_record() {
     let mut world = World::new(8);
