@@ -3,6 +3,7 @@
 
 mod cohorts;
 mod feed;
+mod load;
 #[cfg(test)]
 mod measurement;
 mod passes;
@@ -170,17 +171,21 @@ impl RecordService {
         }
     }
 
-    /// Refuses new queries while the passes are late, so that the running ones stay on time.
+    /// Refuses new queries while the process is full, so that the running ones stay on time.
+    fn check_load(&self) -> Result<(), ApiError> {
+        if self.passes.progress().is_full {
+            self.count_refusal("late");
+            let detail = "the gateway's streams of records are late".into();
+            return Err(ApiError::Overloaded { detail });
+        }
+        Ok(())
+    }
+
     fn reserve_slots(
         &self,
         quota: &ConnectionQuota,
         slot_count: usize,
     ) -> Result<SlotReservation, ApiError> {
-        if self.passes.progress().is_full {
-            self.count_refusal("late");
-            let detail = "the passes over the record tables are late".into();
-            return Err(ApiError::Overloaded { detail });
-        }
         let Some(capacity) = self.capacity.reserve_bytes(quota.id(), slot_count) else {
             self.count_refusal("full");
             let detail = format!(
@@ -226,7 +231,7 @@ impl RecordService {
             return Ok(Some(RecordReply::Expired));
         }
         let (cause, peer_index) = match self.peers.conditions().check_admission(&request.peers) {
-            Admission::Start => return Ok(None),
+            Admission::Start => return self.check_load().map(|()| None),
             Admission::ReplacePeer(index) => ("peer_replaced", index as u8),
             Admission::WaitForPeer(index) => ("peer_failed", index as u8),
             Admission::WaitForNetwork => return Err(refuse_as_entry()),
@@ -289,6 +294,7 @@ impl records_server::Records for RecordService {
             );
             return Err(ApiError::Rejected { detail }.into());
         }
+        self.check_load()?;
         let (reservation, identity) = (
             self.reserve_slots(&quota, slot_count)?,
             self.identity.clone(),

@@ -13,6 +13,7 @@ use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, MissedTickBehavior, interval, timeout};
 
+use super::load::LoadMeter;
 use super::schedule::{Cursor, PassId, PassSchedule, StreamClass};
 use super::{RecordState, Task};
 use crate::tables::convert_error;
@@ -24,9 +25,6 @@ const REPORTS_PER_EPOCH: u32 = 4;
 const SWEEPS_PER_EPOCH: u32 = 10;
 /// The passes leave out a stream that has this many unread answers.
 const MAX_UNREAD_ANSWER_COUNT: usize = 8;
-/// A process is full once the live passes of two tables in a row have taken this percentage of an
-/// epoch each, which is 3/4 of a tick.
-const FULL_EPOCH_PERCENTAGE: u32 = 30;
 
 /// `None` is a heartbeat.
 pub type AnswerStream = ResponseStream<Option<TableAnswer>>;
@@ -51,14 +49,6 @@ struct Delivery {
     answer: TableAnswer,
     /// The stream's queue was full, so it needs a new cursor.
     is_last: bool,
-}
-
-/// Tells from the duration of the live passes whether the process can take more queries.
-#[derive(Default)]
-struct LoadMeter {
-    busy_since: Option<Instant>,
-    /// The consecutive busy periods that were too long, and the end of the last one.
-    long_periods: Option<(u32, Instant)>,
 }
 
 impl Cursor for StreamCursor {
@@ -152,7 +142,8 @@ async fn dispatch_passes(
 ) -> Task {
     let core_count = std::thread::available_parallelism().map_or(1, NonZero::get);
     let (mut schedule, mut passes) = (PassSchedule::default(), JoinSet::new());
-    let (mut table_ends, mut meter) = (records.table_end.subscribe(), LoadMeter::default());
+    let (mut table_ends, mut meter) =
+        (records.table_end.subscribe(), LoadMeter::new(records.epoch));
     let mut sweep_timer = interval(records.epoch / SWEEPS_PER_EPOCH);
     sweep_timer.set_missed_tick_behavior(MissedTickBehavior::Skip);
     let find_current_end = |position| find_table_end(&records.read_ledger(), position);
@@ -163,7 +154,8 @@ async fn dispatch_passes(
                 let (pass, cursors) = result??;
                 schedule.finish_pass(pass, cursors, find_current_end);
             }
-            _ = sweep_timer.tick() => {
+            due_time = sweep_timer.tick() => {
+                meter.record_timer(due_time, Instant::now());
                 schedule.retain_cursors(|cursor: &StreamCursor| !cursor.answers.is_closed());
                 schedule.start_sweeps();
             }
@@ -195,7 +187,7 @@ async fn dispatch_passes(
         let is_busy = answered_position < table_end;
         let report = GatewayProgress {
             answered_position,
-            is_full: meter.update(is_busy, records.epoch, Instant::now()),
+            is_full: meter.update(is_busy, Instant::now()),
         };
         progress.send_if_modified(|old| std::mem::replace(old, report) != report);
     }
@@ -241,44 +233,4 @@ fn run_pass(
         (!is_last).then_some(cursor)
     });
     cursors.collect()
-}
-
-impl LoadMeter {
-    /// `is_busy` tells whether a live stream waits for a built table. Returns whether the process is full.
-    fn update(&mut self, is_busy: bool, epoch: Duration, now: Instant) -> bool {
-        let max_duration = epoch * FULL_EPOCH_PERCENTAGE / 100;
-        if is_busy {
-            self.busy_since.get_or_insert(now);
-        } else if let Some(start) = self.busy_since.take() {
-            let count = self.long_periods.map_or(0, |(count, _)| count) + 1;
-            self.long_periods = (now >= start + max_duration).then_some((count, now));
-        }
-        (self.busy_since).is_some_and(|start| now >= start + 2 * max_duration)
-            || (self.long_periods).is_some_and(|(count, end)| count >= 2 && now < end + epoch)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn process_is_full_while_its_live_passes_stay_long() {
-        let (mut meter, start) = (LoadMeter::default(), Instant::now());
-        for (time_ms, is_busy, expected) in [
-            (0, true, false),
-            (350, false, false),
-            (400, true, false),
-            (750, false, true),
-            (800, true, true),
-            (900, false, false),
-            (1200, true, false),
-            (1800, true, true),
-            (1850, false, false),
-        ] {
-            let now = start + Duration::from_millis(time_ms);
-            let is_full = meter.update(is_busy, Duration::from_secs(1), now);
-            assert_eq!(is_full, expected, "time_ms={time_ms}");
-        }
-    }
 }
