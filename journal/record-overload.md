@@ -46,6 +46,9 @@ harness's wallet is a model of the real one.
 
 New waits also got 1,500 immediate refusals that named the dead peer. These cost a round trip and no pass.
 
+On real processes with separate roles, 2 shards and 5 member payments/s with simulated proofs, a serving, an ingest, a sync and another serving
+process were killed in turn for 6 s each. All 200 payments showed `paid`, after 506 ms at the median and 828 ms at p99. That is one run.
+
 ## Wrong guesses
 
 - We took 28 µs for a query as proof of small passes. On an Intel Xeon whose cores were all busy, the kernel alone took 22 µs in passes of 500
@@ -54,7 +57,9 @@ New waits also got 1,500 immediate refusals that named the dead peer. These cost
 
 ## Syncs
 
-These causes come from reading the code, and their fixes were not measured at full size.
+`measure_syncs_at_the_peak` times one sync process at 40,000 outputs/s. In one run on 6 shared cores, each second's window took 0.5 to 0.9 s to
+build, and appending took 0.2 s, or 0.6 with a page. So builds that run one at a time fall behind for good on a host that loses 40% of its time.
+The other causes come from reading the code. No change was measured by itself.
 
 | Cause | Change |
 |---|---|

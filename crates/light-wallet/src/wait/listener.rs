@@ -52,6 +52,8 @@ pub(super) enum Step {
         /// Whether the update may have changed a request. That depends on payments.
         is_applied: bool,
     },
+    /// The stream has failed, and its last update may have changed a request.
+    Failed,
     /// The listener has missed a table, and cannot continue.
     Gap,
 }
@@ -212,7 +214,7 @@ impl Listener {
                     self.fault_count = 0;
                 }
                 (self.unreached_fence, self.unread_mint) = (None, None);
-                Ok(Step::Idle)
+                Ok(Step::Failed)
             }
         }
     }

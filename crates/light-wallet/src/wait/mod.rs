@@ -228,6 +228,7 @@ impl Waiter {
                     Step::Stored {
                         is_applied: true, ..
                     } => return Ok(Some(PollEnd::Early)),
+                    Step::Failed if !is_whole_wallet => return Ok(Some(PollEnd::Early)),
                     _ => {}
                 }
             }
