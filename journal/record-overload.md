@@ -55,6 +55,12 @@ process were killed in turn for 6 s each. All 200 payments showed `paid`, after 
   queries. The 7 µs of [table-kernel.md](table-kernel.md) are those of an AMD EPYC. The kernel is unchanged.
 - The first runs of the new build, at 200 waits/s, collapsed too. The harness's wallets were starved on the shared cores, and timed out.
 
+## Overload is not solved
+
+With 250 waits/s and all 10 processes on 2 cores, about twice their capacity, the new build paid only about 5% of the waits once it was saturated. Only
+the passes could make a process full, while its connections starved, and refused wallets tried all gateways at once. Now a lagging runtime also
+counts, and a refusal is held for 1.25 epochs while the peers are full too. That run has not been repeated.
+
 ## Syncs
 
 `measure_syncs_at_the_peak` times one sync process at 40,000 outputs/s. In one run on 6 shared cores, each second's window took 0.5 to 0.9 s to
@@ -67,3 +73,21 @@ The other causes come from reading the code. No change was measured by itself.
 | A peer had 2 epochs, also for a build that the entry gateway had cached. A retry repeats the work of all 4 | A peer that responds to probes has 4 epochs for a manifest and 12 for a query |
 | Each sync lost 2 epochs on a dead peer | Probes remember it, and it costs a quarter of an epoch |
 | Tables that were 1.5 epochs behind gave each request a window of its own, which all 4 operators built | The request waits twice as long while the tables grow |
+
+## The third run: ingest collapsed
+
+With these changes and ingest machines of 4 cores, the next full-size run failed 95% of its waits before any fault. The feed of one operator after
+another fell from 61 to 3 MB/s, and stayed there. While an operator's feed ran, its tables were built 150 ms after their seals, and answered 15 ms later.
+
+| Evidence | Reading |
+|---|---|
+| A stalled ingest process still recovered 30,000 tags/s, and its memory grew by 50 MB/s | It received more than it could use, and could not send |
+| Its host's system time outside the process doubled to 0.9 cores, and the nodes sent 440 MB/s more | The host's network tunnel was full of duplicate blocks |
+| The two ingest processes of the site that was cut off sent 50 MB/s again | Without most of their inbound traffic, they recovered |
+
+Once a block was 0.5 s old, its [fetcher](block-fetcher.md) raced another node twice in an epoch, and spread every stream over 4 new TLS connections,
+which never ended on a busy chain. That suits one slow source. When the gateway itself was slow, all 73 fetchers did it at once. Now a gateway
+with most of its chains late opens no stripes, waits an epoch for a silent stream, and races every 16 epochs. In a model of one late chain, 20 s
+take 2 connections instead of over 300. The cause is inferred from these metrics and the code: the collapse was not reproduced on one machine.
+
+The run also showed that new waits started at peers that were stuck, and made the 3 others replay 11 million queries. A stuck peer now counts as down.

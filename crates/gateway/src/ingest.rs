@@ -15,7 +15,7 @@ use tonic::{Request, Response, Status};
 use crate::chains::ChainStarter;
 use crate::committee::Committees;
 use crate::feed::FeedUpdate;
-use crate::follower::Follower;
+use crate::follower::{ChainLateness, Follower};
 use crate::history::HistoryTasks;
 use crate::ledger::Ledger;
 use crate::monitoring::Monitor;
@@ -53,8 +53,13 @@ pub fn start_following(
         Some(history_tasks.clone().maintain_chain(committee).boxed())
     });
     let (sources, writer) = (committees.clone(), publisher.clone());
+    let lateness = Arc::<ChainLateness>::default();
     chains.add_following_part(move |chain| {
-        let follower = Follower::new(sources.get_committee(chain), writer.clone());
+        let follower = Follower::new(
+            sources.get_committee(chain),
+            writer.clone(),
+            lateness.clone(),
+        );
         Some(follower.follow_chain().boxed())
     });
     publisher

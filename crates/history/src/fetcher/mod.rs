@@ -7,6 +7,9 @@
 //! and none is closed before its first bytes. A paused, partitioned or lagging node thus needs no
 //! detection of its own. While no node streams a block, it also asks one source of each fallback group.
 //!
+//! Each further stream downloads some blocks twice. So an owner that is itself the cause of the delay,
+//! which it can tell from its other chains, opens them much less often.
+//!
 //! Each `now` is the time on a clock that never steps.
 
 mod downloads;
@@ -24,6 +27,8 @@ pub use self::downloads::StreamBytes;
 use self::stripes::Striping;
 
 const HEDGES_PER_EPOCH: u32 = 8;
+/// While the owner is overloaded, a silent stream has an epoch, and a late one is raced this often.
+const OVERLOADED_RACE_EPOCHS: u32 = 16;
 /// How long a source that sent invalid data is left out.
 const INVALID_DATA_PENALTY_EPOCHS: u32 = 30;
 /// How long a source is left out whose data cannot be verified yet.
@@ -98,6 +103,8 @@ pub struct BlockFetcher {
     retry_times: BTreeMap<SourceId, Duration>,
     downloads: Downloads,
     striping: Striping,
+    is_overloaded: bool,
+    last_race_time: Duration,
     last_opened_index: usize,
     /// Selects the next fallback sources.
     fallback_round: usize,
@@ -127,6 +134,8 @@ impl BlockFetcher {
             retry_times: BTreeMap::new(),
             downloads: Downloads::new(node_count, epoch, now),
             striping: Striping::default(),
+            is_overloaded: false,
+            last_race_time: now,
             last_opened_index: first_index,
             fallback_round: first_index,
             next_open_time: now,
@@ -155,6 +164,16 @@ impl BlockFetcher {
         self.tip_height = tip_height;
     }
 
+    /// Records whether the owner's own processor or link makes its blocks late.
+    pub fn set_overloaded(&mut self, is_overloaded: bool) {
+        self.is_overloaded = is_overloaded;
+    }
+
+    /// Tells whether the block at `height`, which was delivered with `age`, is late.
+    pub fn is_late(&self, height: u64, age: Duration) -> bool {
+        height < self.tip_height || age > self.epoch / 2
+    }
+
     /// Continues after `height`, without the blocks up to it.
     pub fn skip_to_height(&mut self, now: Duration, height: u64) {
         self.height = height;
@@ -173,7 +192,7 @@ impl BlockFetcher {
             for index in review.redundant_indexes {
                 self.close_stream(SourceId::Node(index));
             }
-            self.next_open_time = now + self.epoch / HEDGES_PER_EPOCH;
+            self.next_open_time = now + self.get_hedge_delay();
             if review.needs_stream {
                 self.open_node_stream(now);
             }
@@ -195,7 +214,9 @@ impl BlockFetcher {
         let first_height = stream.next_height;
         stream.next_height += segment.block_count;
         let is_redundant = stream.next_height <= self.height + 1;
-        if let SourceId::Node(_) = source {
+        if self.is_overloaded {
+            self.striping.record_backlog(now, segment.age);
+        } else if let SourceId::Node(_) = source {
             (self.striping).record_segment(now, self.epoch, segment.age, segment.max_block_size);
         }
         if is_redundant {
@@ -219,13 +240,15 @@ impl BlockFetcher {
             self.next_fallback_time = now + epoch * FALLBACK_DELAY_EPOCHS;
         }
         self.close_streams(|stream| now >= stream.activity_time + epoch * SILENCE_TIMEOUT_EPOCHS);
-        let is_late = height < self.tip_height || age > epoch / 2;
-        if is_late && now >= self.next_race_time.max(self.downloads.next_trial_time()) {
+        let is_race_due = now >= self.next_race_time.max(self.downloads.next_trial_time())
+            && (!self.is_overloaded || now >= self.last_race_time + epoch * OVERLOADED_RACE_EPOCHS);
+        if self.is_late(height, age) && is_race_due {
+            self.last_race_time = now;
             // A striped stream that loses its race has downloaded four blocks instead of one.
             self.next_race_time = now + if is_striping { epoch * 2 } else { epoch / 2 };
             self.open_node_stream(now);
         } else if is_node {
-            self.next_open_time = now + epoch / HEDGES_PER_EPOCH;
+            self.next_open_time = now + self.get_hedge_delay();
         }
     }
 
@@ -241,6 +264,13 @@ impl BlockFetcher {
         // A chain that is stalled keeps its healthy streams, so a dead node needs no replacement at once.
         if !self.is_sample_complete() {
             self.open_node_stream(now);
+        }
+    }
+
+    fn get_hedge_delay(&self) -> Duration {
+        match self.is_overloaded {
+            true => self.epoch,
+            false => self.epoch / HEDGES_PER_EPOCH,
         }
     }
 
@@ -306,12 +336,10 @@ impl BlockFetcher {
             self.open_stream(now, SourceId::Node(index));
             self.last_opened_index = index;
         }
-        let divisor = if self.is_sample_complete() {
-            1
-        } else {
-            HEDGES_PER_EPOCH
+        self.next_open_time = match self.is_sample_complete() {
+            true => now + self.epoch,
+            false => now + self.get_hedge_delay(),
         };
-        self.next_open_time = now + self.epoch / divisor;
     }
 
     /// Asks the next source of each group. That needs no certified head, because the restarted nodes

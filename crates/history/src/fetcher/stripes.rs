@@ -23,6 +23,11 @@ impl Striping {
         now < self.end_time
     }
 
+    /// Ends striping, because more connections would not help a block with `age`.
+    pub fn record_backlog(&mut self, now: Duration, age: Duration) {
+        (self.end_time, self.min_age) = (now, age);
+    }
+
     /// Records a segment whose last block has `age`.
     pub fn record_segment(
         &mut self,
@@ -32,8 +37,7 @@ impl Striping {
         max_block_size: usize,
     ) {
         if age > epoch * MAX_STRIPED_AGE_EPOCHS {
-            (self.end_time, self.min_age) = (now, age);
-            return;
+            return self.record_backlog(now, age);
         }
         self.min_age = self.min_age.min(age);
         let is_falling_behind = age > (epoch / 2).max(self.min_age + epoch / 4);

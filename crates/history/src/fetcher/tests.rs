@@ -275,3 +275,42 @@ fn stripes_large_blocks_only_while_they_are_late_and_no_backlog() {
         );
     }
 }
+
+/// A large block arrives every 200 ms, always from the first node and 1 s late. Further streams lose.
+#[test]
+fn overloaded_owner_opens_few_further_streams_and_no_stripes() {
+    let count_connections = |is_overloaded| {
+        let mut fetcher = BlockFetcher::new(Duration::ZERO, EPOCH, 10, Vec::new(), 9);
+        fetcher.set_overloaded(is_overloaded);
+        let (mut connection_count, source) = (0, SourceId::Node(0));
+        let segment = SegmentSummary {
+            block_count: 1,
+            age: EPOCH,
+            max_block_size: 1 << 16,
+        };
+        for time_ms in (0..20_000).step_by(10) {
+            let now = Duration::from_millis(time_ms);
+            if time_ms % 200 == 190 {
+                let height = fetcher.handle_segment(now, source, segment).unwrap();
+                let losers = Vec::from_iter(fetcher.list_open_nodes().skip(1));
+                fetcher.handle_delivery(now, source, height, segment.age);
+                for index in losers {
+                    assert_eq!(
+                        fetcher.handle_segment(now, SourceId::Node(index), segment),
+                        None
+                    );
+                }
+            } else if now >= fetcher.deadline() {
+                fetcher.handle_timeout(now, |_| StreamBytes::default());
+            }
+            for command in fetcher.take_commands() {
+                if let FetchCommand::Open { is_striped, .. } = command {
+                    connection_count += if is_striped { 4 } else { 1 };
+                }
+            }
+        }
+        connection_count
+    };
+    let counts = [false, true].map(count_connections);
+    assert!(counts[0] > 300 && counts[1] == 2, "counts={counts:?}");
+}

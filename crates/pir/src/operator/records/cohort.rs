@@ -9,7 +9,10 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 use shardnote_protocol::chain::ShardId;
 
 use super::{
-    conditions::{BEHIND_EPOCH_PERCENTAGE, Condition, LATE_EPOCH_PERCENTAGE, PeerConditions},
+    conditions::{
+        BEHIND_EPOCH_PERCENTAGE, Condition, LATE_EPOCH_PERCENTAGE, PeerConditions,
+        STALL_EPOCH_PERCENTAGE,
+    },
     recent::{CheckpointId, RecentLedger},
     shares::CohortShares,
 };
@@ -24,9 +27,6 @@ use crate::{
 
 /// The index of the entry gateway among the sources. The peers follow it.
 pub const OWN_SOURCE_INDEX: usize = 0;
-/// Rule RECORD-5: whatever it reports, a peer fails if it makes no progress for this percentage of an
-/// epoch. That leaves time to move to another of its gateways, and is less than a wallet's timeout.
-const STALL_EPOCH_PERCENTAGE: u32 = 250;
 /// A member gets a message after at most this percentage of an epoch. It exceeds a tick under load.
 const HEARTBEAT_EPOCH_PERCENTAGE: u32 = 60;
 /// The most answers that a source is ahead of a member, and that wait for a member's shard.

@@ -18,6 +18,9 @@ pub(super) const LATE_EPOCH_PERCENTAGE: u32 = 60;
 pub const DOWN_EPOCH_PERCENTAGE: u32 = 125;
 /// The lag at which an entry gateway sends its wallets to others.
 pub(super) const BEHIND_EPOCH_PERCENTAGE: u32 = 150;
+/// Rule RECORD-5: a peer fails if it makes no progress for this percentage of an epoch. That leaves time
+/// to move to another of its gateways, and is less than a wallet's timeout.
+pub(super) const STALL_EPOCH_PERCENTAGE: u32 = 250;
 /// For this many epochs, a gateway that was slow or late does not count as current.
 const RECOVERY_EPOCH_COUNT: u32 = 3;
 
@@ -30,6 +33,7 @@ pub enum Condition {
     /// It has recently been late or down.
     Recovering,
     Late,
+    /// It is silent, or is behind and makes no progress.
     Down,
 }
 
@@ -64,6 +68,7 @@ pub struct PeerConditions {
 struct GatewayHistory {
     progress: GatewayProgress,
     last_message_at: Duration,
+    last_progress_at: Duration,
     is_disconnected: bool,
     slow_at: Option<Duration>,
     late_at: Option<Duration>,
@@ -98,6 +103,9 @@ impl PeerTracker {
         let history = &mut self.operators[operator_index].1[gateway_index];
         history.is_disconnected = progress.is_none();
         if let Some(progress) = progress {
+            if progress.answered_position != history.progress.answered_position {
+                history.last_progress_at = now;
+            }
             (history.progress, history.last_message_at) = (progress, now);
         }
     }
@@ -153,10 +161,10 @@ impl GatewayHistory {
     }
 
     fn update_condition(&mut self, lag: Duration, epoch: Duration, now: Duration) -> Condition {
-        let (silence, is_down) = (
-            now.saturating_sub(self.last_message_at),
-            self.is_down(epoch, now),
-        );
+        let silence = now.saturating_sub(self.last_message_at);
+        let is_stalled = lag >= epoch * BEHIND_EPOCH_PERCENTAGE / 100
+            && now >= self.last_progress_at + epoch * STALL_EPOCH_PERCENTAGE / 100;
+        let is_down = is_stalled || self.is_down(epoch, now);
         if is_down || lag.max(silence) >= epoch * LATE_EPOCH_PERCENTAGE / 100 {
             self.late_at = Some(now);
             return if is_down {
@@ -288,12 +296,13 @@ mod tests {
     fn condition_follows_lag_and_silence() {
         type GetReport = fn(u64) -> Option<u64>;
         let stall: GetReport = |time| Some(if time < 2000 { time.min(500) } else { time });
-        let rows: [(&str, u64, GetReport, Condition); 8] = [
+        let rows: [(&str, u64, GetReport, Condition); 9] = [
             ("on time", 5000, Some, Current),
             ("lag=0.4", 5000, |time| Some(time.saturating_sub(400)), Slow),
             ("lag=3", 5000, |time| Some(time.saturating_sub(3000)), Late),
             ("silent", 1700, |time| (time <= 1000).then_some(9999), Late),
             ("silent", 2300, |time| (time <= 1000).then_some(time), Down),
+            ("stopped", 3000, |time| Some(time.min(500)), Down),
             ("stalled", 4000, stall, Recovering),
             ("stalled", 5000, stall, Current),
             ("ahead", 5000, |_| Some(u64::MAX), Current),
