@@ -146,14 +146,12 @@ async fn silent_operator_delays_a_new_wait_only_once() {
 
 #[tokio::test(start_paused = true)]
 async fn failed_peer_is_not_the_next_entry_gateway() {
-    let world = World::start().await;
-    let mut phone = world.create_wallet().await;
-    let urls = (world.network.operators.iter()).map(|operator| operator.urls[0].clone());
-    // Its peers keep the order of its viewing key, so operator 1 may be the spare.
+    // The peers keep the order of the viewing key, so operator 1 may be the spare.
     for _ in 0..20 {
-        phone =
-            phone.open_with_platform(|platform, _| platform.gateway_urls = urls.clone().collect());
-        world.set_fault(0, None);
+        let world = World::start().await;
+        let urls = (world.network.operators.iter()).map(|operator| operator.urls[0].clone());
+        let phone = (world.create_wallet().await)
+            .open_with_platform(|platform, _| platform.gateway_urls = urls.collect());
         world.set_fault(1, Some(Fault::Silent));
         let delay = watch_new_invoice(&phone, 9, |_, _| {
             world.set_fault(0, Some(Fault::Unreachable));
@@ -165,7 +163,6 @@ async fn failed_peer_is_not_the_next_entry_gateway() {
         if let [0, 0, next_index, ..] = indexes[..] {
             return assert_eq!(next_index, 2);
         }
-        phone = world.create_wallet().await;
     }
     panic!("operator 1 was never a peer");
 }
