@@ -1,6 +1,9 @@
 //! Rules RESTART-1 and RESTART-2: the way back after 4 or more nodes have lost their votes.
 
-use crate::network::{ALL_CHAINS, Network, PRIMARY, SHARD, ZONE, run_standard_network};
+use crate::network::{
+    ALL_CHAINS, Network, PRIMARY, SHARD, ZONE, create_test_network, run_custom_network,
+    run_standard_network,
+};
 use commonware_p2p::simulated::Link;
 use futures::StreamExt;
 use shardnote_api::recovery::{Proposal, RecoveryRequest, RecoveryResponse, encode_authorization};
@@ -874,6 +877,67 @@ fn an_applied_record_is_not_reported_as_unsigned_while_its_signers_are_down() {
             .await
             .unwrap();
     });
+}
+
+/// A shard of the old zone and a new zone with its shard have voted, but no old chain has cited them.
+#[test]
+fn pending_chains_follow_a_recovery_of_the_root_with_or_without_their_disks() {
+    for loses_disks in [true, false] {
+        let mut keys = create_test_network();
+        let approved = keys.propose_growth(&[0, 1]);
+        (keys
+            .genesis
+            .restore_configurations([&approved.configuration]))
+        .unwrap();
+        let genesis = keys.genesis.clone();
+        let added_chains = || (genesis.list_chains()).filter(|chain| !ALL_CHAINS.contains(chain));
+        run_custom_network(keys, &ALL_CHAINS, async |network| {
+            assert_eq!(network.get_header(ChainId::Root).configuration_number(), 1);
+            for chain in ALL_CHAINS {
+                network.stop_seats(chain, 0..10).await;
+                network.delete_logs(chain, 0..10);
+            }
+            for chain in added_chains() {
+                network.start_seats(chain, 0..10).await;
+            }
+            let has_blocks =
+                |n: &Network| added_chains().all(|chain| n.get_header(chain).height > 0);
+            network.wait_until(10_000, has_blocks).await;
+            for chain in added_chains().filter(|_| loses_disks) {
+                network.crash_seats(chain, 0..10).await;
+                network.wipe_seats(chain, 0..10).await;
+            }
+            let is_stopped = |chain: &ChainId| loses_disks || ALL_CHAINS.contains(chain);
+            for chain in genesis.list_chains().filter(is_stopped) {
+                network.start_seats(chain, 0..10).await;
+            }
+
+            let operators = Operators::new(network);
+            let coordinator = operators.coordinator();
+            let (mut records, mut proposals) = (Vec::new(), Vec::new());
+            for chain in genesis.list_chains().filter(is_stopped) {
+                let proposal = coordinator.propose_record(chain, records.first().cloned());
+                let proposal = proposal.await.unwrap();
+                assert_eq!(proposal.record.base_height > 0, ALL_CHAINS.contains(&chain));
+                let result = operators.sign_record(network, &proposal, 0..7, &[LostLog]);
+                result.await.unwrap();
+                records.push(operators.collect_approvals(&proposal).await);
+                proposals.push(proposal);
+            }
+            let result = coordinator.apply_record(&proposals[0], records.split_off(1));
+            result.await.unwrap();
+            for proposal in &proposals[1..] {
+                operators.apply_record(proposal).await.unwrap();
+            }
+            let is_active = |network: &Network| {
+                let head = network.cluster.nodes[&select_peers(ChainId::Root, 0..1)[0]]
+                    .chain
+                    .head();
+                !(head.state.shard_statuses().iter()).any(|status| genesis.is_pending(status))
+            };
+            network.wait_until(10_000, is_active).await;
+        });
+    }
 }
 
 #[test]
