@@ -135,6 +135,8 @@ Write one file for each design decision, and list it here. Add a bug as a sectio
 - [The first end-to-end version](first-end-to-end-version.md)
 - [Carrying the peak at full size](scale.md)
 - [Full-size runs of release 0.4.0](full-size-runs.md)
+- [Where the time goes](where-the-time-goes.md)
+- [Performance of releases 0.1.0 to 0.3.0](performance-before-0.4.0.md)
 - [The gateway tier at 64 shards](gateways-at-full-size.md)
 - [Slow links, slow disks and power loss on separate machines](slow-links-and-power-loss.md)
 - [Speed of payroll and `serve` after payment locks and tills](wallet-speed.md)

@@ -136,3 +136,33 @@ real shards, no steal and no delay between sites, and its generator starves at 4
 3. Is `paid` still slow at 600 member payments/s once the generators have spare cores, and does it survive the loss of an operator?
 
 The hosts are those of the second run, except that generators get 8 cores. Fewer node hosts cannot hold the stores of 2 billion nullifiers.
+
+## The third run: fast while healthy, and limited by the hosts that lose the most time
+
+The build was ecafd955 at optimization level 2 without LTO. Proofs were simulated, except those of 32 pairs of wallet processes. Each result is one run. The
+cluster ran for 19 minutes and cost 318 core-hours.
+
+| Run at 20,000/s | Result |
+|---|---|
+| Settlement, healthy for 20 s | p99 of the windows 580 to 620 ms; it was 790 to 910 in the first run. Shard 0.23, zone 0.24 and root 0.19 cores |
+| The same with slow hosts | 640 to 710 ms |
+| Also with a site cut off for 60 s, and later without power | Of 3.2 million, 8,379 refused, 550 never sent and none refunded. Windows from 1.5 s to infinite; the slowest settled took 5.5 s |
+| 600 member payments/s, ingest on 4 cores | 95% of the waits and 99% of the syncs failed, before any fault |
+| The same with ingest on 8 cores and an empty genesis, healthy for 40 s | Pay to `paid`: p99 of the windows 1.00 to 1.14 s. 238 KB for a payment. No sync failed |
+| The same with a site and its operator cut off for 23 s | p99 2.4 s for 10 s, and then infinite. Of 48,000 payments 292 were refused as late, and 485 waits failed. All 47,515 views and 64 balances were right |
+
+1. **Every refusal followed a starved host.** With 7 seats left, each host is needed. Zone 5's slow host also lost 1.7 cores to steal, of the 2 that its pauses
+   left. In the member run no host was paused, but one lost 2.4 to 3.0 of its 4 cores, and its zone and 5 shards became late. Six nodes and the tunnel need about
+   2 cores. Transfers were already near 3 s when admission refused, so we did not loosen it.
+2. **Shrinking ingest to 4 cores was our mistake, and found a fault.** A saturated ingest process did not lag in proportion. Its feed nearly stopped while it
+   stayed busy. [gateways-at-full-size.md](gateways-at-full-size.md) has the gateway tier's history.
+3. **jemalloc gains no CPU.** `_int_malloc` took up to 13% of the saturated ingest's profile, so every second host preloaded jemalloc in the last run. Cores with
+   glibc and with jemalloc were 0.207 and 0.209 for 320 shard nodes each, 0.225 and 0.228 for zone nodes, and 2.3 and 2.5 for 5 ingest processes each. Serving
+   processes had 2.6 and 1.7 GB. It is not kept.
+
+## Questions for the fourth run
+
+1. Do the promises hold through a lost site when a needed host has the cores that the test means it to have? Three runs on hosts of 4 cores could not answer
+   that, because steal left some of them 1 core. The hosts of the three remaining sites therefore get 8 cores. The lost site's keep 4.
+2. Does the member path survive that outage with the last fixes?
+3. How does the final build compare with 9e9d0dd on the same hosts, and which limit ends the way to 100,000/s?
