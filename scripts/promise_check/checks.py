@@ -2,15 +2,13 @@
 
 import re
 from collections import Counter
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from pathlib import Path
 
-from .clients import Payment
-from .devnet import FEE
-from .recorder import Call, Json, parse_amount
-from .scenario import Scenario, Snapshot
-
-Cases = Iterator[str | None]
+from .clients import Payment, Snapshot
+from .devnet import FEE, NETWORK_DIRECTORY
+from .recorder import Call, Cases, Json, parse_amount
+from .scenario import Scenario
 
 CONFIRMED_STATUSES = ("saved", "settled", "refunded")
 SETTLEMENT_EPOCH_COUNT = 3
@@ -92,6 +90,7 @@ def check_conservation(scenario: Scenario) -> Cases:
     if scenario.devnet.load_rate:
         # The audit's totals then include the generator's transactions.
         return
+    fee_total += sum(workload.sum_fees() for workload in scenario.workloads)
     first, last = scenario.audits[0].reply, scenario.audits[-1].reply
     transaction_count = last["transaction_count"] - first["transaction_count"]
     yield compare_values("fees of the audited transactions", transaction_count * FEE, fee_total)
@@ -281,6 +280,15 @@ def check_exit_statuses(scenario: Scenario) -> Cases:
         yield None if is_expected else f"{call.arguments}: exit_status={call.exit_status}"
 
 
+def check_crashes(scenario: Scenario) -> Cases:
+    """No process has panicked, or was restarted by its supervisor."""
+    directory = scenario.recorder.directory / NETWORK_DIRECTORY / "processes"
+    for name in scenario.devnet.list_processes():
+        yield f"{name} has restarted" if name in scenario.devnet.crashed_names else None
+        for path in (directory / name).glob("log*"):
+            yield f"{path} has a panic" if b"panicked" in path.read_bytes() else None
+
+
 def check_load(scenario: Scenario) -> Cases:
     """The generator ran to its end, and its own checker found nothing.
 
@@ -288,6 +296,7 @@ def check_load(scenario: Scenario) -> Cases:
     supply by their fees, and by the unshielded amount if that falls into its run.
     """
     fee_total = sum(map(sum_fees, scenario.snapshots.values()))
+    fee_total += sum(workload.sum_fees() for workload in scenario.workloads)
     for call in scenario.load_calls:
         # The generator of 0.1.0 reports the wallets' transactions under `supply`.
         is_first_release = Path(call.executable).parent == scenario.first_release_directory
@@ -325,4 +334,5 @@ CHECKS: dict[str, Callable[[Scenario], Cases]] = {
     "restore": check_restore,
     "audit": check_audit,
     "exit_status": check_exit_statuses,
+    "crashes": check_crashes,
 }

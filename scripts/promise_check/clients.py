@@ -34,16 +34,23 @@ class Wallet:
     has_lookups: bool = True
     # The other directories with these keys that are in use during the faults.
     copies: list["Wallet"] = field(default_factory=list)
+    network_file: str = NETWORK_FILE
 
     def list_devices(self) -> list["Wallet"]:
         return [self, *self.copies]
 
-    def run_action(self, *arguments: str, kill_prefix: str | None = None) -> Call:
+    def run_action(
+        self, *arguments: str, kill_prefix: str | None = None, stdin_text: str = ""
+    ) -> Call:
         command = ["wallet", "--dir", self.name, *arguments]
-        return self.recorder.run_command(command, "", kill_prefix, self.executable)
+        return self.recorder.run_command(command, stdin_text, kill_prefix, self.executable)
+
+    def format_timeout(self, epoch_count: int = SEND_TIMEOUT_EPOCH_COUNT) -> list[str]:
+        return ["--timeout", str(round(epoch_count * self.recorder.epoch_seconds))]
 
     def create_keys(self) -> None:
-        arguments = [*NETWORK_ARGUMENTS, "--shard", str(self.shard)] + ["--light"] * self.is_light
+        arguments = ["--network", self.network_file, "--allow-benchmark-network"]
+        arguments += ["--shard", str(self.shard)] + ["--light"] * self.is_light
         reply = self.run_action("create", *arguments).require_reply()
         self.address, self.mnemonic = reply["address"], reply["mnemonic"]
 
@@ -58,6 +65,19 @@ class Wallet:
         call = self.run_action("history")
         self.history_calls.append(call)
         return call
+
+
+@dataclass
+class Snapshot:
+    """The replies of `history` and `balance` while no payment is in progress."""
+
+    entries: list[Json]
+    balance: Json
+
+
+def take_snapshot(wallet: Wallet) -> Snapshot:
+    entries = wallet.fetch_history().require_reply()["payments"]
+    return Snapshot(entries, wallet.run_action("balance").require_reply())
 
 
 @dataclass
@@ -85,14 +105,17 @@ class Payment:
     lookups: list[Call] = field(default_factory=list)
 
     def send_once(
-        self, *arguments: str, device: Wallet | None = None, kill_prefix: str | None = None
+        self,
+        *arguments: str,
+        device: Wallet | None = None,
+        kill_prefix: str | None = None,
+        timeout_epoch_count: int = SEND_TIMEOUT_EPOCH_COUNT,
     ) -> str | None:
         """Runs `send` and returns the status, or None after a refusal or a kill."""
-        timeout_seconds = round(SEND_TIMEOUT_EPOCH_COUNT * self.payer.recorder.epoch_seconds)
         device = device or self.payer
         call = device.run_action(
             *("send", "--to", self.destination, "--amount", format_amount(self.amount)),
-            *("--memo", self.memo, "--id", self.id, "--timeout", str(timeout_seconds)),
+            *("--memo", self.memo, "--id", self.id, *device.format_timeout(timeout_epoch_count)),
             *arguments,
             kill_prefix=kill_prefix,
         )

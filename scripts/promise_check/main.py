@@ -8,10 +8,17 @@ import signal
 import sys
 import tempfile
 import time
+from collections.abc import Callable
+from functools import partial
 from pathlib import Path
 
+from .approvals import ApprovalWorkload
 from .checks import CHECKS, check_load, list_all_payments, measure_settlement, summarize_outcomes
+from .claims import ClaimWorkload
+from .commands import CommandWorkload
 from .devnet import BENCH_NAME, Devnet
+from .falsifications import list_falsifications
+from .faults import FaultScenario
 from .outcomes import (
     check_cancellations,
     check_invoice_outcomes,
@@ -19,11 +26,22 @@ from .outcomes import (
     check_payroll_outcomes,
 )
 from .privacy import check_privacy
-from .recorder import Json, Recorder, ScenarioError
+from .recorder import Cases, Json, Recorder, ScenarioError
+from .refunds import RefundWorkload
 from .scenario import Scenario
+from .soak import MIN_SOAK_EPOCH_COUNT, Soak
 from .upgrade import UpgradeScenario
+from .web import WebWorkload
+from .workload import Workload
 
 MAX_REPORTED_VIOLATION_COUNT = 10
+WORKLOADS: dict[str, Callable[[Recorder, int], Workload]] = {
+    CommandWorkload.name: CommandWorkload,
+    RefundWorkload.name: RefundWorkload,
+    ClaimWorkload.name: ClaimWorkload,
+    ApprovalWorkload.name: ApprovalWorkload,
+    WebWorkload.name: WebWorkload,
+}
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -42,7 +60,33 @@ def parse_arguments() -> argparse.Namespace:
         type=Path,
         help="the shardnote of an earlier release, which starts the network and is then replaced",
     )
+    parser.add_argument(
+        "--separate-roles",
+        action="store_true",
+        help="run each gateway as a serving, a sync and two ingest processes",
+    )
+    parser.add_argument(
+        "--base-port", type=int, help="the first port of the devnet; needs --load-rate 0"
+    )
+    parser.add_argument(
+        "--soak-epochs",
+        type=int,
+        help="inject no fault, and check for this long that every process's memory levels off",
+    )
+    parser.add_argument(
+        "--workloads",
+        nargs="*",
+        choices=list(WORKLOADS),
+        default=[name for name in WORKLOADS if name != WebWorkload.name],
+        help="the features whose clients run beside the payments; by default all but web",
+    )
     arguments = parser.parse_args()
+    if arguments.base_port and arguments.load_rate:
+        parser.error(f"--base-port needs --load-rate 0, but load_rate={arguments.load_rate}")
+    if WebWorkload.name in arguments.workloads and arguments.load_rate:
+        parser.error("the web wallet refuses a benchmark network; pass --load-rate 0")
+    if arguments.soak_epochs and arguments.soak_epochs < MIN_SOAK_EPOCH_COUNT:
+        parser.error(f"soak_epochs={arguments.soak_epochs} is less than {MIN_SOAK_EPOCH_COUNT}")
     for path in filter(None, [arguments.shardnote, arguments.upgrade_from]):
         if not path.is_file():
             parser.error(f"{path} is not a file")
@@ -51,8 +95,7 @@ def parse_arguments() -> argparse.Namespace:
     return arguments
 
 
-def evaluate_promises(scenario: Scenario) -> Json:
-    promises = {}
+def list_checks(scenario: Scenario) -> dict[str, Callable[[], Cases]]:
     checks = {
         **CHECKS,
         "payment_outcomes": check_payment_outcomes,
@@ -63,16 +106,40 @@ def evaluate_promises(scenario: Scenario) -> Json:
     }
     if scenario.devnet.load_rate:
         checks["background_load"] = check_load
+    bound_checks: dict[str, Callable[[], Cases]] = {
+        name: partial(check, scenario) for name, check in checks.items()
+    }
     if isinstance(scenario, UpgradeScenario):
-        checks["upgrade"] = lambda _: iter(scenario.upgrade_cases)
-    for name, check in checks.items():
-        cases = list(check(scenario))
-        violations = [case for case in cases if case] if cases else ["no case was checked"]
-        promises[name] = {
-            "case_count": len(cases),
-            "violation_count": len(violations),
-            "violations": violations[:MAX_REPORTED_VIOLATION_COUNT],
-        }
+        bound_checks["upgrade"] = lambda: iter(scenario.upgrade_cases)
+    if isinstance(scenario, FaultScenario):
+        bound_checks |= {name: row.check_record for name, row in scenario.expectations.items()}
+    return bound_checks | {row.name: row.check_record for row in scenario.workloads}
+
+
+def evaluate_promise(scenario: Scenario, name: str, check: Callable[[], Cases]) -> Json:
+    """A check that passes must then report each falsification of the record."""
+    cases = list(check())
+    violations = [case for case in cases if case] if cases else ["no case was checked"]
+    falsifications = []
+    if not violations and isinstance(scenario, FaultScenario):
+        falsifications = list_falsifications(scenario, name)
+    for index, falsification in enumerate(falsifications):
+        with falsification:
+            if not any(check()):
+                violations.append(f"the check misses its falsification with index={index}")
+    return {
+        "case_count": len(cases),
+        "falsification_count": len(falsifications),
+        "violation_count": len(violations),
+        "violations": violations[:MAX_REPORTED_VIOLATION_COUNT],
+    }
+
+
+def evaluate_promises(scenario: Scenario) -> Json:
+    promises = {
+        name: evaluate_promise(scenario, name, check)
+        for name, check in list_checks(scenario).items()
+    }
     settlement = {}
     for name, latencies in measure_settlement(scenario).items():
         maximum = max((latency for _, latency in latencies), default=math.inf)
@@ -93,25 +160,38 @@ def evaluate_promises(scenario: Scenario) -> Json:
 def run_check() -> int:
     """Prints one JSON object, and returns the exit status. A failed run keeps its directory."""
     arguments = parse_arguments()
-    signal.signal(signal.SIGTERM, signal.default_int_handler)
     start_time = time.time()
     directory = Path(tempfile.mkdtemp(prefix="check-promises-"))
     print(f"Recording in {directory}", file=sys.stderr)
     recorder = Recorder(arguments.shardnote.resolve(), directory, arguments.epoch_ms / 1000)
-    devnet = Devnet(recorder, arguments.load_rate)
-    scenario = (
-        UpgradeScenario(devnet, arguments.seed, arguments.upgrade_from.resolve())
-        if arguments.upgrade_from
-        else Scenario(devnet, arguments.seed)
-    )
-    report: Json = {key: getattr(arguments, key) for key in ("seed", "epoch_ms", "load_rate")}
+
+    def interrupt_run(*_: object) -> None:
+        """The clients' threads end only with their commands, and the load can last an hour."""
+        recorder.kill_commands()
+        raise KeyboardInterrupt
+
+    signal.signal(signal.SIGTERM, interrupt_run)
+    devnet = Devnet(recorder, arguments.load_rate, arguments.separate_roles)
+    scenario: Scenario | Soak
+    if arguments.soak_epochs:
+        scenario = Soak(devnet, arguments.seed, arguments.soak_epochs)
+    elif arguments.upgrade_from:
+        scenario = UpgradeScenario(devnet, arguments.seed, arguments.upgrade_from.resolve())
+    else:
+        workloads = [WORKLOADS[name](recorder, arguments.seed) for name in arguments.workloads]
+        scenario = FaultScenario(devnet, arguments.seed, workloads)
+    report: Json = {
+        key: getattr(arguments, key) for key in ("seed", "epoch_ms", "load_rate", "separate_roles")
+    }
     try:
         try:
-            devnet.start_network(arguments.epoch_ms)
+            devnet.start_network(arguments.epoch_ms, arguments.base_port)
             scenario.run_phases()
         finally:
             devnet.try_action("down")
-        report |= evaluate_promises(scenario)
+        report |= (
+            scenario.build_report() if isinstance(scenario, Soak) else evaluate_promises(scenario)
+        )
     except ScenarioError as error:
         report |= {"ok": False, "error": str(error)}
     report |= {

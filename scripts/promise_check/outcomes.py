@@ -2,8 +2,9 @@
 
 import math
 
-from .checks import Cases, compare_values
+from .checks import compare_values
 from .clients import Payment
+from .recorder import Cases
 from .scenario import Scenario
 
 

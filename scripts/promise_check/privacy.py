@@ -1,18 +1,21 @@
 """Searches the files of all nodes and gateways for private values."""
 
+import os
 import re
 import sys
-from collections import defaultdict
-from collections.abc import Iterator
+from collections import ChainMap, defaultdict
+from concurrent.futures import ProcessPoolExecutor
+from functools import partial
 from pathlib import Path
 
-from .checks import Cases, list_all_payments
-from .devnet import NETWORK_DIRECTORY
-from .recorder import format_amount
+from .checks import list_all_payments
+from .devnet import LOST_DIRECTORY, NETWORK_DIRECTORY
+from .recorder import Cases, format_amount
 from .scenario import Scenario
 
 BECH32_ALPHABET = "qpzry9x8gf2tvdw0s3jn54khce6mua7l"
 PREFIX_SIZE = 8
+PATH_GROUP_COUNT = 64
 
 
 def list_amount_patterns(amount: int) -> list[bytes]:
@@ -30,8 +33,9 @@ def list_address_patterns(address: str) -> list[bytes]:
     return [characters[24:56].encode(), *slices, *(part.hex().encode() for part in slices)]
 
 
-def find_patterns(paths: list[Path], patterns: set[bytes]) -> Iterator[tuple[bytes, Path]]:
-    """Yields each pattern, of at least PREFIX_SIZE bytes, with each file that contains it."""
+def find_patterns(paths: list[Path], patterns: set[bytes]) -> dict[bytes, Path]:
+    """Returns each found pattern, of at least PREFIX_SIZE bytes, with a file that contains it."""
+    path_by_pattern: dict[bytes, Path] = {}
     patterns_by_prefix = defaultdict(list)
     for pattern in patterns:
         patterns_by_prefix[int.from_bytes(pattern[:PREFIX_SIZE], sys.byteorder)].append(pattern)
@@ -43,26 +47,37 @@ def find_patterns(paths: list[Path], patterns: set[bytes]) -> Iterator[tuple[byt
             end = offset + (len(contents) - offset) // PREFIX_SIZE * PREFIX_SIZE
             found_prefixes |= prefixes.intersection(memoryview(contents)[offset:end].cast("Q"))
         for prefix in found_prefixes:
-            yield from ((row, path) for row in patterns_by_prefix[prefix] if row in contents)
+            path_by_pattern |= {row: path for row in patterns_by_prefix[prefix] if row in contents}
+    return path_by_pattern
 
 
 def check_privacy(scenario: Scenario) -> Cases:
     """No private amount, memo, id, address or mnemonic is found, and a public amount is."""
     patterns: set[bytes] = set()
-    for payment in list_all_payments(scenario):
+    payments, wallets = list_all_payments(scenario), list(scenario.wallets)
+    for workload in scenario.workloads:
+        payments += workload.payments
+        wallets += workload.wallets
+    for payment in payments:
         patterns.update(list_amount_patterns(payment.amount))
         patterns.update([payment.memo.encode(), payment.id.encode()])
-    for wallet in scenario.wallets:
+    for wallet in wallets:
         patterns.update([*list_address_patterns(wallet.address), wallet.mnemonic.encode()])
     public_pattern = list_amount_patterns(scenario.unshielded_amount)[0]
     directory = scenario.recorder.directory / NETWORK_DIRECTORY
+    # Restored data directories have only what the backup has.
+    data_name = LOST_DIRECTORY if (directory / LOST_DIRECTORY).exists() else "data"
     paths = [
         path
-        for name in ("data", "processes")
+        for name in (data_name, "processes", "backup/increments", "backup/snapshots")
         for path in (directory / name).rglob("*")
         if path.is_file()
     ]
-    path_by_pattern = dict(find_patterns(paths, patterns | {public_pattern}))
+    paths.sort(key=lambda path: path.stat().st_size)
+    path_groups = [paths[index::PATH_GROUP_COUNT] for index in range(PATH_GROUP_COUNT)]
+    with ProcessPoolExecutor(len(os.sched_getaffinity(0))) as executor:
+        search = partial(find_patterns, patterns=patterns | {public_pattern})
+        path_by_pattern = dict(ChainMap(*executor.map(search, path_groups)))
     for pattern in patterns:
         yield (
             f"{path_by_pattern[pattern]} holds {pattern!r}" if pattern in path_by_pattern else None

@@ -5,12 +5,17 @@ import os
 import subprocess
 import threading
 import time
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
+from contextlib import AbstractContextManager
 from dataclasses import asdict, dataclass, field
 from pathlib import Path
 from typing import Any
 
 Json = dict[str, Any]
+# One item for each case of a promise: None, or a violation.
+Cases = Iterator[str | None]
+# Falsifies the record while it is entered.
+Falsification = AbstractContextManager[object]
 
 COMMAND_TIMEOUT_EPOCH_COUNT = 400
 ENVIRONMENT = {**os.environ, "SHARDNOTE_PASSPHRASE": "promise check passphrase"}
@@ -54,6 +59,7 @@ class Recorder:
         self.epoch_seconds = epoch_seconds
         self.calls: list[Call] = []
         self._lock = threading.Lock()
+        self._processes: set[subprocess.Popen[str]] = set()
 
     def record_event(self, event: Json) -> None:
         with self._lock, (self.directory / "record.jsonl").open("a") as file:
@@ -65,6 +71,7 @@ class Recorder:
         stdin_text: str = "",
         kill_prefix: str | None = None,
         executable: Path | None = None,
+        timeout_epoch_count: int = COMMAND_TIMEOUT_EPOCH_COUNT,
     ) -> Call:
         """Runs `shardnote --json`. A stderr line that starts with `kill_prefix` kills it.
 
@@ -82,6 +89,7 @@ class Recorder:
             text=True,
         ) as process:
             assert process.stdin and process.stdout and process.stderr
+            self._processes.add(process)
             stderr = process.stderr
 
             def read_stderr() -> None:
@@ -91,9 +99,7 @@ class Recorder:
                         process.kill()
 
             reader = threading.Thread(target=read_stderr)
-            timer = threading.Timer(
-                COMMAND_TIMEOUT_EPOCH_COUNT * self.epoch_seconds, process.terminate
-            )
+            timer = threading.Timer(timeout_epoch_count * self.epoch_seconds, process.terminate)
             reader.start()
             timer.start()
             process.stdin.write(stdin_text)
@@ -101,12 +107,17 @@ class Recorder:
             stdout_text = process.stdout.read()
             call.exit_status = process.wait()
             call.end_time = time.time()
+            self._processes.remove(process)
             timer.cancel()
             reader.join()
         if stdout_text.endswith("\n"):
             call.reply = json.loads(stdout_text)
         self.record_call(call)
         return call
+
+    def kill_commands(self) -> None:
+        for process in list(self._processes):
+            process.kill()
 
     def record_call(self, call: Call) -> None:
         self.calls.append(call)

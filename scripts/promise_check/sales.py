@@ -24,13 +24,16 @@ class Server:
 
     wallet: Wallet
     authority: str
+    pid: int
 
-    def send_request(self, path: str, key: str = "", body: Json | None = None) -> Call:
+    def send_request(
+        self, path: str, key: str = "", body: Json | None = None, token: str | None = None
+    ) -> Call:
         """Posts `body`, or gets `path` without one. Any status but 200 becomes exit_status 1."""
-        recorder, method = self.wallet.recorder, "POST" if body else "GET"
-        token = (recorder.directory / self.wallet.name / "api-token").read_text().strip()
+        recorder, method = self.wallet.recorder, "GET" if body is None else "POST"
+        token = token or (recorder.directory / self.wallet.name / "api-token").read_text().strip()
         headers = {"Authorization": f"Bearer {token}", "Content-Type": "application/json"}
-        if body:
+        if key:
             headers["Idempotency-Key"] = key
         call = Call(self.authority, [method, path, key, json.dumps(body)], time.time())
         with closing(HTTPConnection(self.authority)) as connection:
@@ -43,10 +46,10 @@ class Server:
 
 
 @contextmanager
-def start_server(wallet: Wallet) -> Iterator[Server]:
+def start_server(wallet: Wallet, *options: str) -> Iterator[Server]:
     arguments = ["--json", "wallet", "--dir", wallet.name, "serve", "--listen", "127.0.0.1:0"]
     with subprocess.Popen(
-        [wallet.recorder.executable, *arguments],
+        [wallet.recorder.executable, *arguments, *options],
         cwd=wallet.recorder.directory,
         env=ENVIRONMENT,
         stdout=subprocess.DEVNULL,
@@ -60,7 +63,7 @@ def start_server(wallet: Wallet) -> Iterator[Server]:
                 raise ScenarioError(f"{arguments} ended with exit_status={process.wait()}")
             # A full pipe would block the server.
             threading.Thread(target=process.stderr.read).start()
-            yield Server(wallet, urlsplit(line.split()[-1]).netloc)
+            yield Server(wallet, urlsplit(line.split()[-1]).netloc, process.pid)
         finally:
             process.kill()
 
@@ -78,8 +81,9 @@ class Checkout:
 
     def add_till(self) -> None:
         key = self.shop.run_action("till", "add", "front").require_reply()["till_key"]
-        command = ["wallet", "--dir", self.till.name, "import-till-key", *NETWORK_ARGUMENTS]
-        self.shop.recorder.run_command(command, key + "\n").require_reply()
+        if not (self.shop.recorder.directory / self.till.name).exists():
+            arguments = ["import-till-key", *NETWORK_ARGUMENTS]
+            self.till.run_action(*arguments, stdin_text=key + "\n").require_reply()
 
     def run_sales(self, generator: random.Random, stop_event: threading.Event) -> None:
         with start_server(self.till) as till, start_server(self.customer) as customer:
@@ -107,6 +111,7 @@ class Checkout:
             )
 
     def read_final_outcomes(self) -> None:
+        call = self.till.run_action("requests")
+        invoices = {row["id"]: row for row in call.require_reply()["requests"]}
         for sale in self.sales:
-            call = self.till.run_action("requests", "--id", sale.id)
-            sale.lookups.append(replace(call, reply=call.require_reply()["requests"][0]))
+            sale.lookups.append(replace(call, reply=invoices[sale.id]))

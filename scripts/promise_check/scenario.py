@@ -1,17 +1,26 @@
-"""The traffic and the fault schedule. `checks` judges what they record."""
+"""The traffic and the phases that every run shares. `checks` judges what they record."""
 
 import random
 import signal
 import sys
 import threading
 import time
+from abc import ABC, abstractmethod
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
-from dataclasses import dataclass, replace
+from dataclasses import replace
 from pathlib import Path
 
-from .clients import AMOUNT_RANGE, NETWORK_ARGUMENTS, Payment, Wallet, draw_payment
+from .clients import (
+    AMOUNT_RANGE,
+    NETWORK_ARGUMENTS,
+    Payment,
+    Snapshot,
+    Wallet,
+    draw_payment,
+    take_snapshot,
+)
 from .devnet import (
     CHAINS,
     RECOVERY_EPOCH_COUNT,
@@ -21,6 +30,7 @@ from .devnet import (
 )
 from .recorder import Call, Json, ScenarioError, format_amount, parse_amount
 from .sales import Checkout
+from .workload import Workload
 
 WAGE_COUNT = 20
 # docs/faults.md: an outage includes the 3 epochs after it.
@@ -30,20 +40,7 @@ LOAD_SETUP_EPOCH_COUNT = 15
 LOAD_EPOCH_COUNT = 110
 
 
-@dataclass
-class Snapshot:
-    """The replies of `history` and `balance` while no payment is in progress."""
-
-    entries: list[Json]
-    balance: Json
-
-
-def take_snapshot(wallet: Wallet) -> Snapshot:
-    entries = wallet.fetch_history().require_reply()["payments"]
-    return Snapshot(entries, wallet.run_action("balance").require_reply())
-
-
-class Scenario:
+class Scenario(ABC):
     def __init__(self, devnet: Devnet, seed: int) -> None:
         self.devnet, self.recorder, self.seed = devnet, devnet.recorder, seed
         self.generator = random.Random(seed)
@@ -68,6 +65,8 @@ class Scenario:
         self.outdated_payroll_calls: list[Call] = []
         self.cancelled_payments: list[Payment] = []
         self.checkout = Checkout(self.shop, self.members[0])
+        self.workloads: list[Workload] = []
+        self._sale_generator = random.Random(f"sales-{seed}")
         # The intervals in which at least 7 nodes of each committee and 4 gateways are up.
         self.healthy_windows: dict[str, tuple[float, float]] = {}
         self.audits: list[Call] = []
@@ -84,18 +83,8 @@ class Scenario:
         self._stop_event = threading.Event()
         self._load_end_event = threading.Event()
 
-    def run_phases(self) -> None:
-        self._open_accounts()
-        self._add_copies()
-        with self._run_traffic(LOAD_EPOCH_COUNT, has_till=True):
-            self._start_phase("healthy")
-            with self._record_healthy_window("10_of_10", 15):
-                self._pay_invoice()
-            self._run_minority_failure()
-            self._run_shard_outage()
-            self._run_total_outage()
-        self._complete_payments()
-        self._read_final_state()
+    @abstractmethod
+    def run_phases(self) -> None: ...
 
     @contextmanager
     def _run_traffic(self, load_epoch_count: int, has_till: bool) -> Iterator[None]:
@@ -103,7 +92,9 @@ class Scenario:
             self.checkout.add_till()
         self._stop_event.clear()
         self._load_end_event.clear()
-        with ThreadPoolExecutor(max_workers=len(self.members) + 3) as executor:
+        with ThreadPoolExecutor(
+            max_workers=len(self.members) + len(self.workloads) + 3
+        ) as executor:
             clients = []
             if self.devnet.load_rate:
                 delay_seconds = LOAD_SETUP_EPOCH_COUNT * self.recorder.epoch_seconds
@@ -113,11 +104,13 @@ class Scenario:
             for member in self.members:
                 clients.append(executor.submit(self._run_client, member, self._fork_generator()))
             clients.append(executor.submit(self._run_probe, self._fork_generator()))
+            for workload in self.workloads:
+                clients.append(executor.submit(workload.run_rounds, self._stop_event))
             if has_till:
                 clients.append(
                     executor.submit(
                         self.checkout.run_sales,
-                        random.Random(f"sales-{self.seed}"),
+                        self._sale_generator,
                         self._stop_event,
                     )
                 )
@@ -149,12 +142,13 @@ class Scenario:
     def _open_accounts(self) -> None:
         self._start_phase("open accounts")
         self.devnet.wait_until_recovered()
-        map_concurrently(Wallet.create_keys, [*self.wallets, self.collector])
+        wallets = self.wallets + [row for workload in self.workloads for row in workload.wallets]
+        map_concurrently(Wallet.create_keys, [*wallets, self.collector])
         map_concurrently(
             lambda wallet: self.devnet.run_action(
                 "fund", "--to", wallet.address, "--amount", format_amount(wallet.opening_balance)
             ),
-            self.wallets,
+            [wallet for wallet in wallets if wallet.opening_balance],
         )
         self._run_audit()
 
@@ -167,6 +161,11 @@ class Scenario:
             self.load_calls.append(self.devnet.run_load(start_time, epoch_count))
         finally:
             self._load_end_event.set()
+
+    def _wait_for_load(self) -> None:
+        """The generator counts the replicas of each chain when it ends, so no chain may be down."""
+        if self.devnet.load_rate:
+            self._load_end_event.wait()
 
     def _run_probe(self, generator: random.Random) -> None:
         """Pays only across shards, so that every healthy window has settlement times."""

@@ -14,14 +14,16 @@ ANCHOR_WINDOW_EPOCH_COUNT = 120
 OLD_TRAFFIC_EPOCH_COUNT = 15
 # The treasury holds 10 opening balances, and also pays fees.
 LIGHT_FUNDING = OPENING_BALANCE * 9 // 10
+# Releases before 0.4.0 do not print them.
+ADDED_ENTRY_KEYS = ("final", "receipt", "return_of", "employee_name", "employee_number")
 
 
 def read_stored_state(wallet: Wallet) -> Json:
     """Returns the balances and the history that `wallet` prints while all gateways are down."""
     reply = wallet.run_action("balance").reply | wallet.fetch_history().reply
     for entry in reply.get("payments", []):
-        # Releases before 0.4.0 do not print it.
-        entry.pop("final", None)
+        for key in ADDED_ENTRY_KEYS:
+            entry.pop(key, None)
     return {key: reply[key] for key in ("private", "clear", "pending", "payments") if key in reply}
 
 
@@ -70,11 +72,6 @@ class UpgradeScenario(Scenario):
         self._complete_payments()
         self._read_final_state()
         self._add_shard()
-
-    def _wait_for_load(self) -> None:
-        """The generator counts the replicas of each chain when it ends, so no chain may be down."""
-        if self.devnet.load_rate:
-            self._load_end_event.wait()
 
     def _stop_processes(self, names: list[str]) -> None:
         self.devnet.send_signal(names, signal.SIGTERM)
