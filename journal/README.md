@@ -102,6 +102,7 @@ Write one file for each design decision, and list it here. Add a bug as a sectio
 - [Fewer error variants, and a generated table of their codes](error-codes.md)
 - [Tokens, approvals and webhooks of the HTTP API](http-api.md)
 - [Moving a wallet to another shard or mnemonic](moving-a-wallet.md)
+- [Opening balances as claim codes](claim-codes.md)
 - [A proof of income that a payment to oneself cannot imitate](income-proofs.md)
 - [Tills](tills.md). **For new tills, its scanning is superseded by [till-tags](till-tags.md).**
 - [Tills that read by tags](till-tags.md)

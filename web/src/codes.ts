@@ -8,7 +8,7 @@ const CODE_PATTERN = /sn[a-z]{0,12}1[a-z0-9]{20,}/g;
 const INVISIBLE_CHARACTERS = /[\s\p{Cf}]/gu;
 
 export interface Code {
-  kind: "payee" | "proof";
+  kind: "payee" | "proof" | "claim";
   text: string;
 }
 

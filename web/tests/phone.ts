@@ -229,7 +229,8 @@ export class Phone {
       { "New passphrase": PASSPHRASE, "Repeat the passphrase": PASSPHRASE },
       "Open my wallet",
     );
-    await expect(this.balance).toBeVisible();
+    // A claim code's link opens its own screen first.
+    await expect(this.balance.or(this.page.getByRole("heading", { name: "Claim code" }))).toBeVisible();
   }
 
   async unlockWallet(passphrase = PASSPHRASE): Promise<void> {

@@ -236,6 +236,25 @@ def check_sales(customer, shop):
     assert shop.call("GET", "/v1/statement", query="?from=9000-01-01")["rows"] == []
 
 
+def check_claims(customer, shop):
+    """Returns a link. One code of the set stays open."""
+    rows = [{"reference": reference, "amount": "1.50"} for reference in ["a", "b", "c"]]
+    body = {"rows": rows, "total": "4.50"}
+    customer.call("POST", "/v1/claims/{id}/fund", body | {"total": "4.00"}, "members", expected_status=400)
+    for options, expected_due_count in [({"dry_run": True}, 3), ({}, 3), ({}, 0)]:
+        assert customer.call("POST", "/v1/claims/{id}/fund", body | options, "members")["due_count"] == expected_due_count
+    links = [code["link"] for code in customer.call("POST", "/v1/claims/{id}/links", {"page": 0}, "members")["codes"]]
+    assert customer.call("POST", "/v1/claims/{id}/reclaim", {"references": ["b"]}, "members")["reclaimed"] == "1.50"
+    assert shop.call("POST", "/v1/redemptions", {"code": links[1]}, expected_status=409)["error_code"] == "claim_spent"
+    # The issuer's own shard takes the payment whatever chain is behind.
+    for is_repeated in [False, True]:
+        assert customer.call("POST", "/v1/redemptions", {"code": links[0]}) == {"amount": "1.50", "repeated": is_repeated}
+    assert customer.call("GET", "/v1/claims/{id}", key="members")["reclaimed"] == {"count": 2, "amount": "3.00"}
+    codes = customer.call("GET", "/v1/claims/{id}/codes", key="members")["codes"]
+    assert [code["status"] for code in codes] == ["reclaimed", "reclaimed", "open"] and "snclaim" not in json.dumps(codes)
+    return links[2]
+
+
 def create_token(executable, directory, name, scopes):
     """Returns the headers of a request with a new token."""
     command = [executable, "wallet", "--dir", directory, "token", "create", name, "--scope", scopes]
@@ -296,13 +315,17 @@ def check_administration(client, directory, admin):
             client.call("DELETE", "/v1/webhooks/{name}", key="shop", headers=admin, expected_status=expected_status)
 
 
-def check_approvals(customer, shop, address, approver):
+def check_approvals(customer, shop, address, link, approver):
     """Both servers have the limit 0, so every operation that spends must wait for an approval."""
     payment = {"to": address, "amount": "1.00"}
     requests = [
         (customer, "/v1/payments", "limited-payment", payment),
         (customer, "/v1/payments", "limited-balance", {"to": address, "all": True}),
         (customer, "/v1/payments/{id}/cancel", "limited-cancellation", None),
+        (customer, "/v1/claims/{id}/fund", "limited", {"rows": [{"reference": "a", "amount": "1"}], "total": "1"}),
+        (customer, "/v1/claims/{id}/links", "members", {"reference": "c"}),
+        (customer, "/v1/claims/{id}/reclaim", "members", {"all": True}),
+        (customer, "/v1/redemptions", None, {"code": link}),
         (customer, "/v1/payrolls", "limited-payroll", {"payments": [payment], "total": "1.00"}),
         (shop, "/v1/sales/{receipt}/refunds", "limited-refund", {"amount": "1.00"}),
     ]
@@ -330,6 +353,7 @@ def main(executable, customer_directory, shop_directory):
             check_payroll_and_sweep(customer, shop, address, check_invoice(customer, shop))
             check_cancellation(customer, shop, address)
             check_sales(customer, shop)
+            link = check_claims(customer, shop)
             scopes = ["invoice", "read", "spend", "approve", "admin"]
             headers_by_scope = {scope: create_token(executable, shop_directory, scope, scope) for scope in scopes}
             check_scopes(shop, headers_by_scope)
@@ -339,7 +363,7 @@ def main(executable, customer_directory, shop_directory):
     with serve_wallet(executable, customer_directory, "--approval-above", "0") as customer:
         with serve_wallet(executable, shop_directory, "--approval-above", "0", "--sweep-above", "0") as shop:
             shop.receipt = receipt
-            check_approvals(customer, shop, address, approver)
+            check_approvals(customer, shop, address, link, approver)
     assert used_operations | customer.used_operations | shop.used_operations == set(list_operations(shop))
 
 

@@ -4,7 +4,7 @@ use std::{
     fs::{self, File},
     io::{self, Write},
     os::unix::fs::OpenOptionsExt,
-    path::Path,
+    path::{Path, PathBuf},
 };
 
 use anyhow::{Context, Result, ensure};
@@ -117,16 +117,65 @@ fn write_atomically(
     mode: u32,
     rename: fn(&Path, &Path) -> io::Result<()>,
 ) -> Result<()> {
-    // Two processes may replace one file at once.
-    let temporary_path = target.with_added_extension(format!("{}.tmp", std::process::id()));
     let write_file = || {
-        let mut options = File::options();
-        options.create(true).write(true).truncate(true).mode(mode);
-        let mut file = options.open(&temporary_path)?;
+        let mut file = PendingFile::create(target.into(), mode)?;
         file.write_all(contents.as_ref())?;
-        file.sync_data()?;
-        rename(&temporary_path, target)?;
-        File::open(std::path::absolute(target)?.with_file_name("."))?.sync_all()
+        file.complete(rename)
     };
     write_file().with_context(|| format!("cannot write {target:?}"))
+}
+
+/// A file that is written in pieces, and replaces its target only when it is complete.
+pub struct PendingFile {
+    file: File,
+    temporary_path: PathBuf,
+    target: PathBuf,
+}
+
+impl PendingFile {
+    /// Like [`write_secret`].
+    pub fn create_secret(path: &Path) -> Result<Self> {
+        Self::create(resolve_output_path(path)?, 0o600)
+            .with_context(|| format!("cannot write {path:?}"))
+    }
+
+    /// Replaces the target.
+    pub fn commit(self) -> Result<()> {
+        (self.complete(replace_file)).with_context(|| format!("cannot write {:?}", self.target))
+    }
+
+    fn create(target: PathBuf, mode: u32) -> io::Result<Self> {
+        // Two processes may replace one file at once.
+        let temporary_path = target.with_added_extension(format!("{}.tmp", std::process::id()));
+        let mut options = File::options();
+        options.create(true).write(true).truncate(true).mode(mode);
+        Ok(Self {
+            file: options.open(&temporary_path)?,
+            temporary_path,
+            target,
+        })
+    }
+
+    fn complete(&self, rename: fn(&Path, &Path) -> io::Result<()>) -> io::Result<()> {
+        self.file.sync_data()?;
+        rename(&self.temporary_path, &self.target)?;
+        File::open(std::path::absolute(&self.target)?.with_file_name("."))?.sync_all()
+    }
+}
+
+impl Write for PendingFile {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.file.write(bytes)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.file.flush()
+    }
+}
+
+impl Drop for PendingFile {
+    fn drop(&mut self) {
+        // A complete file no longer has this path.
+        fs::remove_file(&self.temporary_path).ok();
+    }
 }

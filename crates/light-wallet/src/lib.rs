@@ -8,11 +8,13 @@
 //! | `operators`, `checkpoint` | Failover, timers and verified checkpoints |
 //! | `tables`, `blocks`, `epochs` | The sources of hits: queries, the tail and a scan |
 //! | `sync`, `wait`, `follow` | A complete sync, a wait for income, and an own payment |
+//! | `claims` | Claim codes, each of which is a one-time light wallet |
 
 mod apply;
 mod backend;
 mod blocks;
 mod checkpoint;
+pub mod claims;
 mod credit;
 mod disclosure;
 mod epochs;

@@ -406,6 +406,24 @@ pub enum WalletError {
         "an earlier wallet has moved money to this one, but the ledger does not have the ids and invoices that it has paid yet; repeat `move` in the old wallet; until then, this copy makes only payments without an id to addresses and standing requests"
     )]
     MoveIncomplete,
+    #[error(
+        "the claim code was redeemed into another wallet, or reclaimed by its issuer, at {}",
+        format_timestamp(*timestamp_ms)
+    )]
+    ClaimSpent { timestamp_ms: u64 },
+    #[error(
+        "the redemption was refunded, because the wallet's shard is behind; the claim code is still valid, for one fee less"
+    )]
+    ClaimRefunded,
+    #[error(
+        "lines {first_line_number} to {last_line_number} are not the rows that an earlier run has started to fund under this id; rows may only be appended, and not changed, removed or sorted"
+    )]
+    ClaimRowsChanged {
+        first_line_number: u64,
+        last_line_number: u64,
+    },
+    #[error("the ledger has no funded claim code with this id, reference or text")]
+    UnknownClaim,
     #[error("a payroll is running in this wallet; wait for it to end")]
     PayrollInProgress,
     #[error(
@@ -512,7 +530,7 @@ impl WalletError {
         limitation: "has no clear account",
     };
 
-    pub(crate) fn from_invalid_argument(detail: impl Into<String>) -> Self {
+    pub fn from_invalid_argument(detail: impl Into<String>) -> Self {
         Self::InvalidArgument {
             detail: detail.into(),
         }

@@ -18,6 +18,7 @@
 //! | `receipt`, `sales` | Receipt numbers; reads sales, and refunds them |
 //! | `history`, `feed`, `disclosure` | Exports, cursors and proofs of payment |
 //! | `moves` | Moves the money and the used ids to another wallet |
+//! | `derived` | Secrets and temporary wallets that derive from an open one, for claim codes |
 //! | `income` | Proofs of received payments, which their payer has confirmed |
 
 pub mod account;
@@ -26,6 +27,7 @@ mod cancel;
 mod clear_account;
 mod conflict;
 pub mod context;
+mod derived;
 mod disclosure;
 pub mod error;
 mod feed;
@@ -103,6 +105,7 @@ pub mod types {
             PaymentReview, ProvenTransaction, Quote, Recovery, Sweeper, Transfer, TransferAmount,
             WaitTarget,
         },
+        spreadsheet::{CsvWriter, escape_text},
         status::{Direction, Outcome, PaymentKind, PaymentState, PaymentStatus, RequestStatus},
         store::{
             ChainLag, Employee, Finality, HistoryQuery, Lifetime, MoveState, PartSelector,

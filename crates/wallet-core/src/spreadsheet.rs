@@ -1,5 +1,7 @@
 //! Writes CSV that a spreadsheet opens without running or converting the text that users wrote.
 
+use std::io;
+
 /// Makes Excel read the file as UTF-8.
 const BYTE_ORDER_MARK: &str = "\u{feff}";
 
@@ -8,15 +10,37 @@ pub fn format_csv<const N: usize>(
     header: [&str; N],
     rows: impl IntoIterator<Item = [String; N]>,
 ) -> Vec<u8> {
-    let mut writer = csv::WriterBuilder::new()
-        .terminator(csv::Terminator::CRLF)
-        .from_writer(Vec::from(BYTE_ORDER_MARK));
-    for row in [header.map(String::from)].into_iter().chain(rows) {
-        writer
-            .write_record(row)
-            .expect("writing to memory cannot fail");
+    let write_rows = || {
+        let mut writer = CsvWriter::new(Vec::new(), header)?;
+        rows.into_iter().try_for_each(|row| writer.write_row(row))?;
+        writer.finish()
+    };
+    write_rows().expect("writing to memory cannot fail")
+}
+
+/// Like [`format_csv`], for more rows than fit in memory.
+pub struct CsvWriter<W: io::Write, const N: usize>(csv::Writer<W>);
+
+impl<W: io::Write, const N: usize> CsvWriter<W, N> {
+    pub fn new(mut output: W, header: [&str; N]) -> io::Result<Self> {
+        output.write_all(BYTE_ORDER_MARK.as_bytes())?;
+        let mut builder = csv::WriterBuilder::new();
+        let mut writer = Self(
+            builder
+                .terminator(csv::Terminator::CRLF)
+                .from_writer(output),
+        );
+        writer.write_row(header.map(String::from)).map(|()| writer)
     }
-    writer.into_inner().expect("writing to memory cannot fail")
+
+    pub fn write_row(&mut self, row: [String; N]) -> io::Result<()> {
+        Ok(self.0.write_record(row)?)
+    }
+
+    /// Writes the buffered rows.
+    pub fn finish(self) -> io::Result<W> {
+        self.0.into_inner().map_err(|error| error.into_error())
+    }
 }
 
 /// Puts an apostrophe before text that could be a formula, a number or a date. A spreadsheet that

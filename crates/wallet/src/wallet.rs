@@ -11,7 +11,8 @@ use std::{
 
 use shardnote_api::ClientOptions;
 use shardnote_light_wallet::{
-    LightBackend, ReadMethod, check_operator_count, initialize_store, issue_default_request,
+    LightBackend, ReadMethod, check_operator_count, claims::Claims, initialize_store,
+    issue_default_request,
 };
 use shardnote_proof::KEY_DIRECTORY_NAME;
 use shardnote_protocol::{
@@ -32,6 +33,7 @@ use shardnote_wallet_core::{
 use zeroize::Zeroizing;
 
 use crate::{
+    MemoryStorage,
     platform::{EXECUTOR, GrpcConnector, TokioRuntime},
     prover::{NativeProver, ProvingKeyCache},
     storage::DirectoryStorage,
@@ -339,6 +341,15 @@ impl Wallet {
         });
         creation.await?;
         Self::open(&setup.directory, passphrase, options).await
+    }
+
+    /// Returns the calls that fund, redeem and reclaim claim codes.
+    pub fn claims(&self) -> Claims<'_> {
+        Claims {
+            wallet: &self.core,
+            network: &self.network,
+            create_storage: || Ok(Arc::new(MemoryStorage::new()?)),
+        }
     }
 
     /// Tells whether `directory` holds a wallet.

@@ -212,11 +212,20 @@ export const english = {
     count === 1 ? "1 payer still needs a new code." : `${count} payers still need a new code.`,
   removeMovedHelp: "This phone will stop forwarding payments to your old codes.",
 
+  claimTitle: "Claim code",
+  claimHelp: "This code holds money for you. Keep it until the money is in this wallet.",
+  claimButton: "Add to my wallet",
+  formatClaimed: (amount: string) => `Received ${amount}`,
+  claimedHelp: "The money is in this wallet, and the code is used up.",
+  claimRepeatedHelp: "This code had already paid this wallet. It pays only once.",
+
   unexpectedError: "Something went wrong. Try again.",
   technicalDetails: "Technical details",
   /** By error code. `#` stands for the error's number. */
   errors: {
     chain_behind: "The network is delayed right now. Try again in a minute.",
+    claim_refunded: "The network was delayed. The code is still valid, for one fee less. Try again later.",
+    claim_spent: "This code was used for another wallet, or withdrawn. Contact your cooperative.",
     control_character: "The text contains a tab or another invisible character. Remove it.",
     corrupt:
       "The wallet's data on this phone is missing or damaged. Remove the wallet, and restore it from your recovery words.",
@@ -229,6 +238,7 @@ export const english = {
     inherited_id: "Your old wallet has already paid this request.",
     insufficient_private_funds: "Your balance does not cover the amount and the fee.",
     invalid_amount: "Enter an amount such as 1250.50, with at most 2 decimals and no thousands separator.",
+    invalid_claim: "This is not a complete claim code. Scan or copy it again.",
     invalid_confirmation: "This file is not a complete confirmation. Ask your employer for it again.",
     invalid_disclosure: "This proof is false. The ledger does not confirm it.",
     invalid_identity: "This is not an employer's identity, which starts with snid1. Copy it again.",
@@ -239,6 +249,8 @@ export const english = {
     invalid_proof: "This is not a complete proof. Scan or copy it again.",
     invoice_already_paid: "You have already paid this request.",
     mnemonic_checksum: "A word is wrong or out of order. Compare them with your paper.",
+    move_incomplete:
+      "The move from your old wallet has not ended. Open the wallet on the phone that started it.",
     no_payment_selected: "Choose at least one payment.",
     not_light: "These words belong to a business wallet, which opens only with the command-line program.",
     other_payee: "This confirmation is for another wallet.",
@@ -260,6 +272,7 @@ export const english = {
     too_few_operators: "This network has too few operators for phone wallets. Contact your cooperative.",
     unknown_word: "Word # is not a recovery word. Check its spelling.",
     transaction_unsaved: "The network did not accept the payment in time. Try again.",
+    unknown_claim: "This code holds no money. Contact your cooperative.",
     unknown_request: "This request was not made on this phone.",
     unsupported_schema: "A newer version has opened this wallet. Close all its tabs, and open it again.",
     wallet_moved:

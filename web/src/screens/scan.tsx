@@ -6,12 +6,14 @@ import { Screen } from "../components/screen";
 import { messages } from "../language";
 import { replaceRoute } from "../router";
 
+const ROUTE_BY_KIND = { payee: "pay", proof: "check", claim: "claim" } as const;
+
 async function openCode(text: string): Promise<void> {
   const code = await findCode(text);
-  replaceRoute(code.kind === "proof" ? "check" : "pay", code.text);
+  replaceRoute(ROUTE_BY_KIND[code.kind], code.text);
 }
 
-/** Opens a payment code or a proof, whatever `title` says. */
+/** Opens a payment code, a proof or a claim code, whatever `title` says. */
 export function Scan({
   title,
   pasteLabel,

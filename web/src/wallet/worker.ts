@@ -26,6 +26,7 @@ import {
   type Overview,
   type PayeeTerms,
   type Payer,
+  type Redemption,
   type StatementLine,
   type VerifiedIncome,
   type WalletState,
@@ -239,10 +240,11 @@ const api = {
     invoiceId = id;
   },
 
-  /** Fails unless `text` is a proof, whose check may still fail, or a valid request or address. */
-  classifyCode(text: string): "payee" | "proof" {
+  /** Fails unless `text` is a proof or a claim code, whose check may still fail, or a valid request or address. */
+  classifyCode(text: string): "payee" | "proof" | "claim" {
     if (text.startsWith("snproof1")) return "proof";
     if (!schedule) throw { code: "invalid_proof" } satisfies Failure;
+    if (text.startsWith("snclaim1")) return "claim";
     wallet.parsePayee(text);
     return "payee";
   },
@@ -266,6 +268,12 @@ const api = {
   async confirmPayment(id: string): Promise<void> {
     await wallet.confirmPayment(id);
     await publishState();
+  },
+
+  async redeemClaim(code: string): Promise<Redemption> {
+    const redemption = await wallet.redeemClaim(code);
+    schedule?.requestSync();
+    return redemption;
   },
 
   extendHistory(): void {

@@ -2,6 +2,8 @@
 
 mod account;
 mod books;
+mod claims;
+mod claims_file;
 pub(crate) mod confirmation;
 mod disclosure;
 mod error_codes;
@@ -134,6 +136,8 @@ enum Action {
     ProveIncome(income::ProveArguments),
     /// Move all money to another shard or a new mnemonic; repeat it to forward later income
     Move(moves::MoveArguments),
+    /// Fund, redeem and reconcile claim codes: private balances for members who have no wallet yet
+    Claims(claims::ClaimsArguments),
     /// Serve the wallet's HTTP/JSON API
     Serve(serve::ServeArguments),
     /// Manage the API's tokens, each of which has its own scopes
@@ -226,6 +230,7 @@ impl WalletCommand {
                 Action::ProveIncome(arguments) => {
                     arguments.prove_income(&open_wallet().await?).await
                 }
+                Action::Claims(arguments) => arguments.run_action(&open_wallet().await?).await,
                 Action::Move(arguments) => arguments.move_wallet(location).await,
                 Action::Token(action) => {
                     // The passphrase shows that the user owns the wallet.

@@ -138,8 +138,13 @@ fn print_advice(entry: &RequestEntry) {
 }
 
 /// Draws black on white, whatever the terminal's colours are.
-fn render_qr_code(uri: &str) -> Result<String> {
-    let code = QrCode::with_error_correction_level(uri.to_uppercase(), EcLevel::L)?;
+pub(super) fn render_qr_code(uri: &str) -> Result<String> {
+    // Capitals make a smaller code, but the path of a URL is case-sensitive.
+    let text = match uri.starts_with("http") {
+        true => uri.into(),
+        false => uri.to_uppercase(),
+    };
+    let code = QrCode::with_error_correction_level(text, EcLevel::L)?;
     let image = code.render::<Dense1x2>().build();
     let lines = image
         .lines()

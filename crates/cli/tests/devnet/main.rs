@@ -2,6 +2,7 @@
 
 mod audit;
 mod backup;
+mod claims;
 mod committee;
 mod control_total;
 mod demo;

@@ -2,6 +2,7 @@
 //! table code, and every transaction of a wallet is checked against the circuit's constraints.
 
 mod cancellations;
+mod claims;
 mod confirmations;
 mod conflicts;
 mod counterexamples;

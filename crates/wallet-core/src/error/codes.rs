@@ -75,6 +75,12 @@ define_error_codes! {
         "The id is not cancelled yet, and may still be paid. Repeat the cancellation.",
     Self::ChainBehind { .. } => Unavailable "chain_behind"
         "The root or a shard lags, so the payment could be refunded. Retry, or pass `--allow-delay`.",
+    Self::ClaimRefunded => Unavailable "claim_refunded"
+        "The redemption was refunded. The claim code is still valid, for one fee less. Repeat it later.",
+    Self::ClaimRowsChanged { .. } => Conflict "claim_rows_changed"
+        "The rows differ from those that an earlier run has started to fund. Only appended rows are allowed.",
+    Self::ClaimSpent { .. } => Conflict "claim_spent"
+        "The claim code was redeemed into another wallet, or reclaimed.",
     Self::Corrupt { .. } => Internal "corrupt"
         "The database is damaged. Restore the wallet from its mnemonic.",
     Self::Database(_) | Self::DatabaseLocked => Internal "database"
@@ -221,6 +227,8 @@ define_error_codes! {
         "The payroll has an outlier, or text that may change the meaning of its amounts. Pass their sum as `--total`, or `--approve`.",
     Self::TransactionUnsaved { .. } => Unavailable "transaction_unsaved"
         "A sweep, a till's change or a payroll's round was not saved in time. Repeat the call.",
+    Self::UnknownClaim => NotFound "unknown_claim"
+        "No funded claim code has the id, the reference or the text.",
     Self::UnknownCursor { .. } => InvalidInput "unknown_cursor"
         "The cursor does not match this copy's history. Read from cursor 0.",
     Self::UnknownLine { .. } => NotFound "unknown_line"

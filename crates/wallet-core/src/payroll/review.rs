@@ -16,7 +16,7 @@ use super::{
 use crate::{
     error::Result,
     payment::Payment,
-    store::{Store, fold_text},
+    store::{CLAIM_ID_PREFIX, Store, fold_text},
 };
 
 /// A wage near that of one of the employee's last payrolls is no outlier, so a bonus or a correction
@@ -53,6 +53,10 @@ pub(super) fn review_payroll(
     file: &PayrollFile,
     matching: &Matching,
 ) -> Result<(PayrollReview, usize)> {
+    // Claim codes are no wages.
+    if file.id.as_bytes().starts_with(CLAIM_ID_PREFIX.as_bytes()) {
+        return Ok(Default::default());
+    }
     let has_due_wage = matching.list_due_rows(&file.rows).next().is_some();
     // A new revision of the first payroll is compared with its last revision.
     let is_revised = (matching.history.version.plan_digest())

@@ -1,6 +1,6 @@
 //! Applies scanned blocks and epochs to the store, in the order in which the shard did.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 
 use shardnote_protocol::{
     encryption::SentNote,
@@ -97,6 +97,11 @@ impl BlockApplier<'_> {
                 for opening in self.store.record_decision(batch_index, leaf, epoch.epoch)? {
                     self.insert_note(opening, leaf, TreeKind::Receipt)?;
                 }
+                (self.store).decide_claim_spends(
+                    batch_index,
+                    epoch.epoch,
+                    batch.decision.accept_mask,
+                )?;
             }
             let (notes, save_time_ms) = (batch.notes, batch.decision.batch.save_time_ms());
             self.receive_notes(
@@ -119,6 +124,7 @@ impl BlockApplier<'_> {
             ..
         } = scanned;
         let account = self.store.account;
+        self.record_claim_spends(&block.transactions, &notes)?;
         let mut change_commitments = HashSet::new();
         let mut first_output_index = 0;
         for effects in &block.transactions {
@@ -169,6 +175,33 @@ impl BlockApplier<'_> {
                 &change_commitments,
             )?;
             (self.store).append_leaf(self.cursor, TreeKind::Local, leaf.compute_hash())?;
+        }
+        Ok(())
+    }
+
+    /// Rule CLAIM-3. `notes` are those that `transactions` pay to the wallet.
+    fn record_claim_spends(&self, transactions: &[Effects], notes: &[FoundNote]) -> Result<()> {
+        if transactions.is_empty() || !self.store.has_claim_codes()? {
+            return Ok(());
+        }
+        let values = notes
+            .iter()
+            .map(|note| (note.commitment, note.opened.note.value));
+        let values = HashMap::<_, _>::from_iter(values);
+        let batch_index = self.cursor.get_frontier(TreeKind::Local).leaf_count();
+        let timestamp_ms = self.header.context.timestamp_ms;
+        for effects in transactions {
+            let received_total = (effects.outputs.iter())
+                .filter_map(|output| values.get(&output.compact.commitment))
+                .sum();
+            if let Some(&nullifier) = effects.nullifiers.first() {
+                (self.store).record_claim_spend(
+                    nullifier,
+                    received_total,
+                    batch_index,
+                    timestamp_ms,
+                )?;
+            }
         }
         Ok(())
     }

@@ -2,6 +2,7 @@
 
 mod books;
 mod calls;
+mod claims;
 mod configurations;
 mod cursor;
 mod deferred;
@@ -46,6 +47,7 @@ pub(crate) use self::{
     wages::match_wages,
 };
 pub use self::{
+    claims::{CLAIM_ID_PREFIX, ClaimSpend, SpendState, derive_claim_diversifier},
     cursor::{Cursor, ShardStatuses, SyncedBlock},
     deferred::CheckpointDigest,
     employees::Employee,

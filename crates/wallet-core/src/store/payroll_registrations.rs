@@ -25,6 +25,14 @@ pub(crate) fn derive_registration_id(payroll_id: &PaymentId) -> Option<PaymentId
     id.filter(|_| digest.len() == DERIVED_ID_LENGTH)
 }
 
+/// Returns the lowest and the highest id with `prefix`.
+pub(super) fn get_id_range(prefix: &str) -> [Blob<PaymentId>; 2] {
+    [0, u8::MAX].map(|padding| {
+        let get_byte = |index| prefix.as_bytes().get(index).copied().unwrap_or(padding);
+        Blob(PaymentId::from_bytes(std::array::from_fn(get_byte)))
+    })
+}
+
 impl Store<'_> {
     /// Returns the height of the block that saved the registration of `payroll_id`.
     pub(super) fn read_registration_height(&self, payroll_id: &PaymentId) -> Result<Option<u64>> {
@@ -54,10 +62,7 @@ impl Store<'_> {
 
     /// Returns the wallet's own saved payments whose id starts with `prefix`, oldest first.
     pub(super) fn list_saved_by_prefix(&self, prefix: &str) -> Result<Vec<Payment>> {
-        let [first_id, last_id] = [0, u8::MAX].map(|padding| {
-            let get_byte = |index| prefix.as_bytes().get(index).copied().unwrap_or(padding);
-            Blob(PaymentId::from_bytes(std::array::from_fn(get_byte)))
-        });
+        let [first_id, last_id] = get_id_range(prefix);
         let mut payments: Vec<Payment> = self.sql.query_rows(
             "SELECT payment FROM payments WHERE id IS NOT NULL AND id >= ?1 AND id <= ?2",
             &[&first_id, &last_id],

@@ -61,6 +61,7 @@ const MIGRATIONS: &[Migration] = &[
         sql.run_script(include_str!("schema_fees.sql"))?;
         sql.run_script(include_str!("schema_moves.sql"))?;
         sql.run_script(include_str!("schema_credits.sql"))?;
+        sql.run_script(include_str!("schema_claims.sql"))?;
         sql.run_script(include_str!("schema_revisions.sql"))?;
         sql.run_script(include_str!("schema_employees.sql"))?;
         sql.run_script(include_str!("schema_payers.sql"))?;

@@ -8,7 +8,7 @@ use shardnote_protocol::{
     text::{Memo, PaymentId},
 };
 
-use super::{Store, sql::Blob};
+use super::{CLAIM_ID_PREFIX, Store, payroll_registrations::get_id_range, sql::Blob};
 use crate::{
     error::{Result, WalletError},
     intent::IntentState,
@@ -217,13 +217,20 @@ impl Store<'_> {
         )
     }
 
-    /// Returns the payroll other than `id` that has the newest wage.
+    /// Returns the payroll other than `id` that has the newest wage, and funds no claim codes.
     pub(crate) fn find_newest_payroll(&self, id: &PaymentId) -> Result<Option<PaymentId>> {
+        let [first_claim_id, last_claim_id] = get_id_range(CLAIM_ID_PREFIX);
         self.sql.query_first_row(
             "SELECT id FROM payments
              WHERE +id != ?1 AND +part_index >= ?2 AND +status NOT IN ('failed', 'refunded')
+                 AND +id NOT BETWEEN ?3 AND ?4
              ORDER BY sequence DESC",
-            &[&Blob(id), &FIRST_WAGE_PART_INDEX],
+            &[
+                &Blob(id),
+                &FIRST_WAGE_PART_INDEX,
+                &first_claim_id,
+                &last_claim_id,
+            ],
             |row| row.get_blob(0),
         )
     }

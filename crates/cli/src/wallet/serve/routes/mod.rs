@@ -3,6 +3,7 @@
 mod approvals;
 mod balance;
 mod books;
+mod claims;
 mod health;
 mod history;
 mod payments;
@@ -18,6 +19,7 @@ pub(super) fn add_routes(api: &mut Api) {
     approvals::add_routes(api);
     balance::add_routes(api);
     books::add_routes(api);
+    claims::add_routes(api);
     health::add_routes(api);
     history::add_routes(api);
     payments::add_routes(api);
