@@ -399,6 +399,10 @@ pub enum WalletError {
     )]
     InheritedId,
     #[error(
+        "line {line_number}: an earlier wallet, which has moved to this one, may have paid this address; a payroll without an id could repeat its wages, so check that wallet's history, and pass a new id for a new pay period"
+    )]
+    InheritedPayee { line_number: u64 },
+    #[error(
         "an earlier wallet has moved to this one, and any order id may be that of its unpaid invoice; for an id that it has never issued, create the request as a new sale (--new-sale, or new_sale over HTTP); once neither this wallet nor a new till will be given an id of the old wallet or its tills, run `requests --close-inherited` once"
     )]
     InheritedOrdersOpen,

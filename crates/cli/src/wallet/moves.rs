@@ -20,7 +20,7 @@ use super::{
     secrets,
 };
 
-const NOT_MOVED_MESSAGE: &str = "the wallet has not moved, because it has no money beyond the fee of the transaction that tells all copies; pay it more than two fees and repeat this command, or use --follow";
+const NOT_MOVED_MESSAGE: &str = "this move has not taken effect, because no money covers the fee of the transaction that tells all copies; pay the old wallet more than two fees, or the new one if another move has emptied the old, and repeat this command or use --follow";
 
 #[derive(Args)]
 #[command(group = ArgGroup::new("destination").required(true).multiple(true))]

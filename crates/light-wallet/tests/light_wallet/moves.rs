@@ -552,11 +552,16 @@ async fn successor_that_is_restored_before_the_end_of_the_move_pays_no_id() {
 async fn wallet_without_a_fee_moves_with_its_next_income() {
     let (world, options) = (World::start().await, PaymentOptions::default());
     let (old, new) = (world.create_wallet().await, world.create_wallet().await);
-    let request = old.issue_request(RequestKind::Standing).await;
     start_move(&old, &new).await;
     assert!(!continue_move(&old, &new).await.has_moved);
+    assert_eq!(old.moves().read_state().await.unwrap(), None);
+    let request = old.issue_request(RequestKind::Standing).await;
     world.pay_request(&request, 10).await;
     assert!(continue_move(&old, &new).await.has_moved);
+    assert_eq!(
+        old.generate_request().await.unwrap_err().code(),
+        "wallet_moved"
+    );
 
     // The head has the value 0, so one further note needs no sweep.
     world.pay_request(&request, 10).await;
@@ -567,4 +572,34 @@ async fn wallet_without_a_fee_moves_with_its_next_income() {
         quote
     );
     assert_eq!(sweeper.count_notes().await.unwrap(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn successor_repeats_no_payroll_whose_id_is_forgotten() {
+    for kind in KINDS {
+        let (world, options) = (World::start().await, PaymentOptions::default());
+        let old = world.create_funded_wallet_of(kind, 100).await;
+        let wages = build_wages(&world, 2);
+        let plan =
+            (old.plan_payroll(Some("january".parse().unwrap()), wages.clone(), &options)).await;
+        old.run_payroll(&plan.unwrap(), &options).await.unwrap();
+        let new = world.create_wallet_of_kind(kind).await;
+        start_move(&old, &new).await;
+        continue_move(&old, &new).await;
+        for copy in [&new, &restore_device(&new).await] {
+            let refusal = copy.plan_payroll(None, wages.clone(), &options).await;
+            assert_eq!(refusal.unwrap_err().code(), "ambiguous_payroll");
+            let id = Some("february".parse().unwrap());
+            copy.plan_payroll(id, wages.clone(), &options)
+                .await
+                .unwrap();
+            let joiner = Wage {
+                payee: world.create_payee(HOME_SHARD),
+                ..wages[0].clone()
+            };
+            copy.plan_payroll(None, vec![joiner], &options)
+                .await
+                .unwrap();
+        }
+    }
 }

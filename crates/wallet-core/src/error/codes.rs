@@ -63,7 +63,7 @@ define_error_codes! {
         "The id has reached its payee, so it cannot be cancelled.",
     Self::AmbiguousPart { .. } => InvalidInput "ambiguous_part"
         "Several parts match. Select one with `--to`, `--line` or `--part`.",
-    Self::AmbiguousPayroll { .. } | Self::UnfinishedPayroll { .. } => Conflict "ambiguous_payroll"
+    Self::AmbiguousPayroll { .. } | Self::UnfinishedPayroll { .. } | Self::InheritedPayee { .. } => Conflict "ambiguous_payroll"
         "The file may continue another payroll. Pass that payroll's id, or a new one.",
     Self::AmbiguousRecovery { .. } => Conflict "ambiguous_recovery"
         "A payment to an invoice of a release before 0.3.0 has the amount. Pass `--new-sale`, or run `requests --close-legacy`.",

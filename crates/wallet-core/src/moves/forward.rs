@@ -45,6 +45,10 @@ pub(super) async fn forward_money(
     };
     let memo = Predecessor::from_account(&payer.context.account)
         .format_forwarding_memo(&successor.context.account);
+    (payer
+        .context
+        .write_store(|store| store.set_successor_active(true)))
+    .await?;
     for round_index in 0..=MAX_ROUND_COUNT {
         if finish_pending_transactions(payer, options).await?.is_stale && !options.allow_delay {
             return Err(payer.context.account.build_stale_error());
@@ -87,7 +91,8 @@ pub(super) async fn forward_money(
 pub(super) async fn complete_inheritance(payer: &Payer, successor: &Payer) -> Result<bool> {
     let payments = (payer.context).read_store(|store| store.list_move_payments());
     if payments.await?.is_empty() {
-        return Ok(false);
+        let deactivate = |store: &Store| store.set_successor_active(false);
+        return payer.context.write_store(deactivate).await.map(|()| false);
     }
     let predecessor = Predecessor::from_account(&payer.context.account);
     let write = move |store: &Store| store.write_predecessor(predecessor, false);

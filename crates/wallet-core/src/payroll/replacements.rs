@@ -48,6 +48,10 @@ pub(super) fn check_other_payrolls(
                 started_id: (!store.list_wages(id)?.is_empty()).then(|| id.clone()),
             });
         }
+        if refunded_wage.is_none() && store.is_payee_inherited(&output.address)? {
+            let line_number = *line_number;
+            return Err(WalletError::InheritedPayee { line_number });
+        }
     }
     if (matching.list_due_rows(rows)).any(|(_, refunded_wage)| refunded_wage.is_none()) {
         check_registered_payrolls(store, id)?;

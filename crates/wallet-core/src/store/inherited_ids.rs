@@ -228,6 +228,11 @@ impl Store<'_> {
         self.check_inheritance_complete()
     }
 
+    /// Tells whether a predecessor has paid `address`, or another address with its order tag.
+    pub(crate) fn is_payee_inherited(&self, address: &Address) -> Result<bool> {
+        self.is_inherited(compute_invoice_digest(address))
+    }
+
     /// Fails if a predecessor of either kind is known to have issued the order `id`.
     pub(crate) fn check_order_not_inherited(&self, id: &PaymentId) -> Result<()> {
         for key in self.list_order_keys()? {
@@ -239,11 +244,13 @@ impl Store<'_> {
         Ok(())
     }
 
+    fn is_inherited(&self, digest: IdDigest) -> Result<bool> {
+        let sql = "SELECT 1 FROM inherited_ids WHERE digest = ?1";
+        self.sql.has_row(sql, &[&Blob(digest)])
+    }
+
     fn check_not_inherited(&self, digest: IdDigest) -> Result<()> {
-        match (self.sql).has_row(
-            "SELECT 1 FROM inherited_ids WHERE digest = ?1",
-            &[&Blob(digest)],
-        )? {
+        match self.is_inherited(digest)? {
             true => Err(WalletError::InheritedId),
             false => Ok(()),
         }

@@ -1,7 +1,9 @@
 -- The wallet to which this directory forwards its income (rule MOVE-1).
 CREATE TABLE successor (
     row_id INTEGER PRIMARY KEY CHECK (row_id = 0),
-    successor BLOB NOT NULL
+    successor BLOB NOT NULL,
+    -- 0 after a move that has saved no transaction (rule MOVE-3).
+    is_active INTEGER NOT NULL
 ) STRICT;
 
 -- The first day of the successor that this directory has derived for each shard (rule MOVE-2).

@@ -67,7 +67,21 @@ impl Store<'_> {
     }
 
     pub(crate) fn write_successor(&self, successor: &Successor) -> Result<()> {
-        (self.sql).execute_statement("REPLACE INTO successor VALUES (0, ?1)", &[&Blob(successor)])
+        (self.sql).execute_statement(
+            "REPLACE INTO successor VALUES (0, ?1, 1)",
+            &[&Blob(successor)],
+        )
+    }
+
+    /// An inactive successor stays the payee of the next move, but the wallet has not moved.
+    pub(crate) fn set_successor_active(&self, is_active: bool) -> Result<()> {
+        let sql = "UPDATE successor SET is_active = ?1 WHERE is_active != ?1";
+        self.sql.execute_statement(sql, &[&u8::from(is_active)])
+    }
+
+    fn read_active_successor(&self) -> Result<Option<Successor>> {
+        let sql = "SELECT successor FROM successor WHERE is_active";
+        self.sql.query_first_row(sql, &[], |row| row.get_blob(0))
     }
 
     /// Returns the saved transactions of all copies' moves, oldest first.
@@ -84,7 +98,7 @@ impl Store<'_> {
 
     /// Returns this directory's move, or else the newest one on the ledger.
     pub(crate) fn read_move_state(&self) -> Result<Option<MoveState>> {
-        match self.read_successor()? {
+        match self.read_active_successor()? {
             Some(successor) => Ok(Some(successor.state)),
             None => Ok(self.list_move_payments()?.pop().map(|(state, _)| state)),
         }
@@ -106,7 +120,10 @@ impl Store<'_> {
                 .into_iter()
                 .map(|(state, _)| state),
         );
-        states.extend(self.read_successor()?.map(|successor| successor.state));
+        states.extend(
+            self.read_active_successor()?
+                .map(|successor| successor.state),
+        );
         (states
             .iter()
             .find(|state| state.derived_first_day.is_none()))
