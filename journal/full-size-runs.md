@@ -166,3 +166,20 @@ cluster ran for 19 minutes and cost 318 core-hours.
    that, because steal left some of them 1 core. The hosts of the three remaining sites therefore get 8 cores. The lost site's keep 4.
 2. Does the member path survive that outage with the last fixes?
 3. How does the final build compare with 9e9d0dd on the same hosts, and which limit ends the way to 100,000/s?
+
+## The fourth run: nothing refused, and 100,000 transfers/s
+
+The build was 8f9ceb6e with thin LTO. [docs/performance.md](../docs/performance.md) has the figures, and [where-the-time-goes.md](where-the-time-goes.md) the stages. The
+cluster ran for 23 minutes and cost 467 core-hours. It stood idle for 2 of them before the last load.
+
+1. **The site loss refused nothing,** and no window's p99 exceeded 980 ms. Both the hosts and the build differ from the third run, and the nodes' code hardly does,
+   so the gain is mostly the hosts'. Steal still reached 3.7 of 8 cores. 13 transfers were late, up to 4.8 s. The starved generator that sent them also had every
+   slow payment after the power loss: its timers were up to 6 s late, and the others' at most 51 ms.
+2. **0.23% of the waits missed their payment, also while healthy.** We first suspected peeling, and tables that are split after their subtrees were sent. The cause
+   was `compress_selection`, which never wrote the bits that crossed its last 64-bit boundary. All four operators skipped the same last rows, so the answer passed
+   its MAC and looked like an absent key. A model gave 0.23 to 0.28% for tables of the peak, and under 0.01% for those of one machine. Only a unit test covers the fix.
+3. **Against 0.3.0, the p99 is 0.91 and the nodes' CPU 0.79.** The targets were 0.6 and 0.5. The median is 21% worse. The old nodes' cores are those of 672 of 730,
+   because the sampler saw two processes of each name.
+4. **100,000/s settled completely,** with a p99 of 790 ms and one window of 1,010 ms. The busiest node hosts and generators had 0.15 and 0.5 idle cores. We did not
+   raise the load further, so the limit is not measured.
+5. **The nodes of a benchmark network with TLS cannot reach its gateways.** They logged an unknown certificate authority throughout. We did not look for what that costs.

@@ -20,9 +20,15 @@ Models that tested or fixed the product found these.
 | `…stops_pulling` expects at least 4 pulls before its batches instead of 5, because a silent provider is now also replaced without a pull. It still allows none afterwards | By its author |
 | A moved shop has no fee for `till retire`, and `move` does not list the tills in service | On real processes |
 | A payroll that is refused with `inherited_id` renames its valid result file to `.result.previous.csv`, like any refused run | On real processes |
-| The model of zone signatures no longer checks liveness, disk loss, key changes or the upgrade | By a second reader |
 | A lying entry gateway can lengthen the verification of a paid wallet's update beyond a tick with extra `descendants`. No test covers the time at which a failed stream closes | By a second reader |
 | `wallet create` blames the gateways for a pending shard | On real processes |
 | With `--base-port`, the web wallet's port is outside the devnet's range | By its author |
 | With 3 seats of a shard down and a fourth slowed 8 s before, 30 transfers were refused | Once, on a saturated machine |
 | `catch-up` now restarts its gateways after damaging their table files, because new pages stay in the cache. `evicts_conflicts_overdrafts_and_expired_transactions` uses an affordable debit after the gap, because lazy verification can refuse the unaffordable one at once. A reader who wrote neither product change made both edits | In the test suite |
+| A claims dry run accepts a `Total` row, and an unclosed quote that drops later rows. Only `--total` finds them | On real processes |
+| `claims reclaim --all` counts earlier reclaims in its result, and `move` does not mention open codes | On real processes |
+| `reserve sign` exits with 0 whether or not its order was saved, and a stopped officer's old approval wastes one attempt of 240 s | On real processes |
+| `reserve redeem` with the id of a later tranche blocks that tranche's shield | On real processes |
+| `refund --to` is a sale in the customer's books, and OpenAPI omits that `/confirm` also needs the scope `read` | On real processes |
+| The nodes of a benchmark network with TLS do not trust its gateways' authority | At full size |
+| `catch-up` no longer covers a running gateway that finds damage. `members_that_a_failed_peer_ended…` waits 500 ms instead of 1,000, and `streams_the_certified_record…` no longer pins the cause of an end | By a second reader |

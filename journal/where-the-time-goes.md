@@ -1,12 +1,54 @@
 # Where the time goes
 
-The figures are from the [third full-size run](full-size-runs.md): 730 nodes on 130 hosts of 4 cores, 20,000 transfers/s, simulated proofs.
-`scripts/sample_host.py` recorded them, and `scripts/describe_time.py` summarized 20 healthy seconds.
+The figures are from the [fourth full-size run](full-size-runs.md): 730 nodes, 20,000 transfers/s and simulated proofs, at 8f9ceb6e. `scripts/sample_host.py`
+recorded them on every host. `scripts/describe_time.py` summarized seconds 20 to 40, which were healthy, and 60 to 100, in which a site was cut off
+and one host of every zone was paused half of the time. Only 600/s of the transfers came from light wallets, which is not the full size of that path.
 
-| Stage of a cross-shard transfer | Limit (ms) | p50; p99 | Nodes' means: half; 90%; last |
-|---|---|---|---|
-| Waits for its shard's block | 0 | 60; 200 | 60; 68; 111 |
-| That block, until a zone block cites it | 40 | 100; 200 | 99; 108; 108 |
-| The zone's block, until a seal cites it | 91 | 125; 250 | 109; 109; 109 |
-| The seal, until a shard block mints it | 40 | 50; 125 | 53; 56; 59 |
-| That block, until it is stored | 30 | 60; 150 | 57; 74; 111 |
+**The limit.** Sites are 10 ms apart, and a quorum needs other sites. A consensus step is 3 message delays, and a hop to the next chain is 1. A seal must
+mix 2,048 transfers, which take 102 ms to arrive, so a transfer waits 51 ms on average and 102 at most. Computing and syncing count as free.
+
+| Stage of a cross-shard transfer, in ms | Limit | Healthy: p50; p99 | Nodes' means: half; 90%; last | Outage: p50; p99 | Nodes' means: half; 90%; last |
+|---|---|---|---|---|---|
+| From a node's receipt until its shard's block | 0 | 80; 200 | 66; 74; 112 | 80; 200 | 67; 80; 108 |
+| That block, until a zone block cites it | 40 | 80; 200 | 76; 85; 85 | 150; 300 | 139; 150; 150 |
+| The zone's block, until a seal cites it | 91 | 100; 250 | 98; 98; 98 | 150; 300 | 134; 134; 134 |
+| The seal, until a shard block mints it | 40 | 50; 125 | 52; 55; 58 | 60; 200 | 79; 89; 92 |
+| That block, until it is stored | 30 | 50; 100 | 48; 57; 107 | 80; 250 | 88; 120; 136 |
+| From and to the client | 20 | Not measured | | | |
+| **The whole transfer** | **221; 272 at p99** | **384; 583** | | Not measured apart | |
+
+A stage's percentiles are the upper bounds of histogram buckets. The whole transfer's are from a healthy run without light wallets on the same hosts.
+It takes 1.7 times the limit at the median, and 2.1 times at p99. All transfers together had a p99 of 740 to 830 ms in those seconds of the outage.
+
+| A table of certified records, in ms after its last seal | Healthy: p50; p99 | Processes' means: half; last |
+|---|---|---|
+| A serving process has the seal | 50; 200 | 57; 85 |
+| It has answered the table | 150; 300 | 136; 197 |
+| A peer's answer has arrived | 175; 400 | 184; 195 |
+| The wallet's update is sent | 250; 600 | 224; 252 |
+
+A payment also waits up to 400 ms for its table's tick. From Pay to `paid`, the first 50 s had a p50 of 659 ms and a p99 of 1,170 ms.
+
+| Healthy, in seconds for each second | Computing | Kernel, with sending | Waiting for a core | On disk | Waiting for messages or timers |
+|---|---|---|---|---|---|
+| Shard node | 0.175 | 0.041 | 0.107 | 0.018 | About 0.66 |
+| Zone node | 0.155 | 0.071 | 0.134 | 0.051 | About 0.59 |
+| Root node | 0.140 | 0.049 | 0.074 | 0.015 | About 0.72 |
+| Ingest, on 8 cores | 1.60 | 0.50 | 3.76 | 0.03 | |
+| Serving, on 8 cores | 1.07 | 0.43 | 0.84 | 0.00 | |
+| Sync, on 8 cores | 1.65 | 0.62 | 0.95 | 0.01 | |
+
+These are means of all processes, and sums of their threads. The last column is the remainder for a node's one worker thread. A node host sent 12 MB/s,
+and its user-space tunnel is in no row.
+
+**Why the last ones are last.** While healthy, the slowest shard node at storing took 107 ms against a median of 48. Its host lost 1.8 cores to steal,
+against a median of 0.3. Seven votes suffice, so that tail delays no transfer. In the outage every seat is needed, and the slowest nodes of most stages
+were those on the paused hosts. The slowest payments of the whole run, at 4 to 9 s, were all from one generator whose host lost 2 cores.
+
+**What stands in the way.** Nodes mostly wait, so more speed needs less coordination, not less work.
+
+1. Blocks are spaced on purpose. A shard makes one block for each seal, which costs 66 ms, and a zone one in 100 ms, which costs about 30. Shorter
+   intervals cost the CPU that a slow seat lacks: [zone-block-rate.md](zone-block-rate.md) has stalls of 7 s without them.
+2. The zone's consensus step costs at least 30 ms. [Zone signatures](zone-signatures.md) removed it, and tripled the root's CPU.
+3. A tick of 400 ms is the largest part of `paid` after settlement. Half of it would double a wait's 225 KB.
+4. The generator needs 61 core-ms for a member payment, so 20,000/s would need 1,200 cores. That is why no run has had more than 600/s.
