@@ -64,7 +64,7 @@ pub enum RecoveryError {
     )]
     TooFewSigners { signer_indexes: Vec<u8> },
     #[error(
-        "the seats with silent_indexes={silent_indexes:?} do not answer, and may have signed or applied this record; those with signer_indexes={signer_indexes:?} have signed it. Keep the proposal, start them or let other nodes sign, and repeat the command"
+        "the seats with signer_indexes={signer_indexes:?} have signed this record; those with silent_indexes={silent_indexes:?} do not answer, and may have signed or applied it. Keep the proposal, start them or let other nodes sign, and repeat the command"
     )]
     SilentSeats {
         signer_indexes: Vec<u8>,
