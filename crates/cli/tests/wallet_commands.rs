@@ -58,10 +58,16 @@ fn create_command(arguments: &[&str]) -> Command {
 }
 
 fn assert_settled(json: &Value, id: &str) {
+    let mut json = json.clone();
+    let receipt = json.as_object_mut().unwrap().remove("receipt");
+    assert!(receipt.is_some_and(|receipt| receipt.is_string()), "{json}");
+    assert_settled_without_receipt(&json, id);
+}
+
+/// A clear transfer has no output, and so no receipt number.
+fn assert_settled_without_receipt(json: &Value, id: &str) {
     let as_of = json["as_of"].as_u64().unwrap();
-    let receipt = get_text(json, "receipt");
-    let expected =
-        json!({ "id": id, "status": "settled", "as_of": as_of, "final": true, "receipt": receipt });
+    let expected = json!({ "id": id, "status": "settled", "as_of": as_of, "final": true });
     assert_eq!(*json, expected);
 }
 
@@ -262,7 +268,10 @@ fn killed_payment_without_id_is_not_paid_again() {
         assert!(lines.contains(&format!("Payment id: {id}")), "{lines:?}");
         for _ in 0..2 {
             let outcome = payer.run_command(&[&arguments[..], &["--id", &id]].concat());
-            assert_settled(&outcome.expect_success(), &id);
+            match action {
+                "send" => assert_settled(&outcome.expect_success(), &id),
+                _ => assert_settled_without_receipt(&outcome.expect_success(), &id),
+            }
         }
         payer.run_command(&arguments).expect_success();
     }
