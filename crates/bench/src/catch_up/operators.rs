@@ -50,6 +50,8 @@ pub struct Operators {
     gateways: Vec<GatewayProcess>,
     wallet_byte_count: Arc<AtomicU64>,
     injected_fault_count: Arc<AtomicU64>,
+    /// The result of [`Self::count_failed_peer_calls`] at the last [`Self::take_counts`].
+    failed_peer_call_count: u64,
 }
 
 fn spawn_gateway(directory: &Path, index: usize, address: SocketAddr) -> Result<Child> {
@@ -104,6 +106,7 @@ impl Operators {
                 let proxy = Proxy {
                     target: addresses[index],
                     fault: fault.subscribe(),
+                    serves_peers: file_name == NETWORK_FILE_NAME,
                     byte_count: byte_count.clone(),
                     injected_fault_count: operators.injected_fault_count.clone(),
                 };
@@ -148,18 +151,38 @@ impl Operators {
     }
 
     /// Returns the wallet's bytes and the injected faults since the previous call.
-    pub fn take_counts(&self) -> (u64, u64) {
-        [&self.wallet_byte_count, &self.injected_fault_count]
-            .map(|count| count.swap(0, Ordering::Relaxed))
-            .into()
+    pub fn take_counts(&mut self) -> (u64, u64) {
+        let [byte_count, fault_count] = [&self.wallet_byte_count, &self.injected_fault_count]
+            .map(|count| count.swap(0, Ordering::Relaxed));
+        let call_count = self.count_failed_peer_calls();
+        let previous_count = std::mem::replace(&mut self.failed_peer_call_count, call_count);
+        // A restart resets the metrics.
+        (
+            byte_count,
+            fault_count + call_count.saturating_sub(previous_count),
+        )
+    }
+
+    /// Returns the number of wallets' calls that a stopped or silent peer has failed.
+    fn count_failed_peer_calls(&self) -> u64 {
+        let count_cause =
+            |cause| self.sum_metric(&format!("table_failures_total{{cause=\"{cause}\"}}"));
+        ["peer_failed", "peer_silent", "peer_slow"]
+            .map(count_cause)
+            .iter()
+            .sum()
     }
 
     /// Returns the number of damaged table files that the gateways have found.
     pub fn count_damaged_files(&self) -> u64 {
+        self.sum_metric("damaged_table_files_total")
+    }
+
+    fn sum_metric(&self, name: &str) -> u64 {
         let requests = self
             .gateways
             .iter()
-            .map(|gateway| gateway.fetch_metric("damaged_table_files_total"));
+            .map(|gateway| gateway.fetch_metric(name));
         requests
             .filter_map(|request| Handle::current().block_on(request))
             .sum()

@@ -34,6 +34,9 @@ pub enum Fault {
 pub struct Proxy {
     pub target: SocketAddr,
     pub fault: watch::Receiver<Option<Fault>>,
+    /// Whether the clients are other gateways. Their probes meet an outage without any wallet's call, so
+    /// the proxy counts only its lies.
+    pub serves_peers: bool,
     pub byte_count: Arc<AtomicU64>,
     pub injected_fault_count: Arc<AtomicU64>,
 }
@@ -93,7 +96,7 @@ impl Proxy {
         let mut faults = self.fault.clone();
         let fault = *faults.borrow_and_update();
         if let Some(fault @ (Fault::Down | Fault::Silent)) = fault {
-            self.injected_fault_count.fetch_add(1, Ordering::Relaxed);
+            (self.injected_fault_count).fetch_add(u64::from(!self.serves_peers), Ordering::Relaxed);
             if fault == Fault::Down || faults.changed().await.is_err() {
                 return Err(io::ErrorKind::ConnectionAborted.into());
             }
