@@ -238,4 +238,20 @@ mod tests {
             }
         }
     }
+
+    #[test]
+    fn compression_keeps_the_last_bits_at_every_offset() {
+        for offset in 0..64 {
+            let (selection, mask) = ([u8::MAX; 16], [(1u64 << offset) - 1, u64::MAX]);
+            let mut output: [BlockSelection; 1] = [[0; _]];
+            compress_selection(&selection, &mask, &mut output);
+            for rank in 0..BLOCK_ROW_COUNT {
+                assert_eq!(
+                    get_bit(&output[0], rank),
+                    rank < offset + 64,
+                    "offset={offset} rank={rank}"
+                );
+            }
+        }
+    }
 }

@@ -177,4 +177,8 @@ pub fn compress_selection(
             pending_bits,
         );
     }
+    // The bits of the last word of `mask` can extend into one more word of `output`.
+    if let Some(target) = words.get_mut(bit_count / 64) {
+        *target = pending_bits.to_le_bytes();
+    }
 }
