@@ -162,12 +162,30 @@ async fn fund_file(
     printer.start_payroll(summary.transaction_count as usize);
     let print_count =
         |count| print_progress(&format!("Funded {count} of {} rows", summary.row_count));
-    (claims
-        .fund_codes(id, read_rows(file)?, &options, print_count)
-        .await)
-        .context("not every row is funded; a repetition funds only the rest")?;
+    let funding = claims.fund_codes(id, read_rows(file)?, &options, print_count);
+    (funding.await).context(
+        "the run has stopped. A repetition funds no row twice, but another --id funds every row again, also those of a wallet that has moved to this one",
+    )?;
     let text = text + "Every row is funded. `claims export` writes the codes.";
     Ok(Report::new(json!(summary), text))
+}
+
+/// Replaces only an earlier file with the same `header`, and so never the file of balances.
+fn create_output(path: &Path, header: &[&str]) -> Result<PendingFile> {
+    if path
+        .metadata()
+        .is_ok_and(|file| file.is_file() && file.len() > 0)
+    {
+        let has_header = csv::Reader::from_path(path)?
+            .byte_headers()?
+            .iter()
+            .eq(header.iter().map(|name| name.as_bytes()));
+        ensure!(
+            has_header,
+            "--output={path:?} exists, and is not an earlier output of this command"
+        );
+    }
+    PendingFile::create_secret(path)
 }
 
 async fn export_codes(
@@ -178,10 +196,8 @@ async fn export_codes(
 ) -> Result<Report> {
     ensure!(!wallet.is_view_only(), WalletError::ViewOnly);
     let (claims, network_id) = (wallet.claims(), wallet.genesis().id());
-    let mut writer = CsvWriter::new(
-        PendingFile::create_secret(path)?,
-        ["reference", "amount", "link"],
-    )?;
+    let header = ["reference", "amount", "link"];
+    let mut writer = CsvWriter::new(create_output(path, &header)?, header)?;
     let write_page = async |mut entries: Vec<ClaimEntry>| -> Result<()> {
         entries.retain(|entry| entry.status == ClaimStatus::Open);
         for (entry, code) in entries.iter().zip(claims.derive_codes(id, &entries).await?) {
@@ -269,8 +285,7 @@ async fn report_codes(wallet: &Wallet, id: &ClaimSetId, path: Option<&Path>) -> 
         "funded_on",
         "spent_on",
     ];
-    let create_writer =
-        |path| anyhow::Ok(CsvWriter::new(PendingFile::create_secret(path)?, header)?);
+    let create_writer = |path| anyhow::Ok(CsvWriter::new(create_output(path, &header)?, header)?);
     let mut writer = path.map(create_writer).transpose()?;
     let write_page = async |entries: Vec<ClaimEntry>| -> Result<()> {
         let Some(writer) = &mut writer else {

@@ -95,6 +95,18 @@ fn claims_guide_works() {
         assert_error(root, &command, expected);
     }
 
+    for action in ["export", "report"] {
+        let command = format!("wallet --dir issuer claims {action} --output");
+        assert_error(
+            root,
+            &format!("{command} balances.csv"),
+            "not an earlier output",
+        );
+        for _ in 0..2 {
+            devnet.run(&format!("{command} repeated-{action}.csv"));
+        }
+    }
+
     let mut report = Value::Null;
     devnet.wait_for_condition("no redemption is in transit", || {
         report = devnet.run("wallet --dir issuer claims report");
