@@ -789,11 +789,7 @@ fn finds_a_false_mask_or_batch_in_a_pruned_block() {
 #[test]
 fn finds_a_false_citation_in_a_pruned_block() {
     type Forge = fn(&mut Summary);
-    let rows: [(ChainId, ChainId, Forge); 4] = [
-        (ChainId::Root, ZONE, |summary| match summary {
-            Summary::Zone(summary) => summary.batch_count += 1,
-            _ => unreachable!(),
-        }),
+    let rows: [(ChainId, ChainId, Forge); 3] = [
         (CHAIN, ChainId::Root, |summary| match summary {
             Summary::Root(seal) => seal.receipt_root = 1u64.into(),
             _ => unreachable!(),
