@@ -152,6 +152,9 @@ impl WalletCommand {
     /// Runs the command.
     pub fn run(self) -> Result<Report> {
         let location = &self.location;
+        if matches!(self.action, Action::Serve(_)) {
+            serve::limit_arena_count();
+        }
         let has_allow_delay = self.action.has_allow_delay();
         block_on(async {
             let open_wallet_or_till = || location.open_wallet();
