@@ -323,3 +323,11 @@ Not tested: 235 Return addresses: privacy and expiry; 239 Changed claim files; 2
 wallet's storage and locking; 254 Weights and limits of configurations; 256 Rollbacks of more machines, with lying witnesses; 258 `backup
 --follow` loses at most 10 s; 259 `audit --follow` and its alerts; 260 `fleet`; 262 Ledger time; 263 The reserve needs k of n officers; 264
 A tranche is issued or redeemed once; 265 `collect-fees`.
+
+## After the check: the memory of `serve`
+
+glibc kept up to 64 MiB in each arena in which a proof had run. A lower trim threshold only halved the slope. jemalloc would have changed every program shortly
+before the release. With `MALLOC_ARENA_MAX=2` the server stayed between 158 and 235 MiB for 10 minutes, so `serve` now sets that limit itself. No soak has run since.
+
+The limit costs throughput. `scripts/benchmark_serve.py --notes 8 --payments 24` ran with real proofs on 16 busy cores, alternately without and with that variable.
+It made 2.51, 2.41 and 2.68 payments/s without it, and 2.09, 1.80 and 2.05 with it. We accept those 22%, because unbounded memory ends a shop's server.
