@@ -129,6 +129,7 @@ Write one file for each design decision, and list it here. Add a bug as a sectio
 - [Measuring the member path](member-load.md)
 - [Privacy test, floods and fuzzing](privacy-test.md)
 - [Checking the promises from outside](promise-check.md)
+- [The promise check of release 0.4.0, and its soak](promise-check-0.4.0.md)
 - [One model test for both kinds of wallet](wallet-model-test.md)
 
 ### Runs and reviews
