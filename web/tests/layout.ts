@@ -39,7 +39,8 @@ export async function checkScreen(page: Page, name: string): Promise<void> {
       )
       .toEqual([]);
   }
+  // A random receipt number can look like a rule id.
+  const text = (await page.locator("main").innerText()).replace(/\bR(-[0-9A-F]{4}){4}\b/g, "");
   // "note" is also a recovery word.
-  if (name !== "words")
-    expect(await page.locator("main").innerText()).not.toMatch(/\b(shard|note|nullifier)s?\b|[A-Z]{3}-\d/i);
+  if (name !== "words") expect(text).not.toMatch(/\b(shard|note|nullifier)s?\b|[A-Z]{3}-\d/i);
 }
