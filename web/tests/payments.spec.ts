@@ -142,7 +142,9 @@ test("a payment is made once despite a double tap, a reload, a second tab or a c
     await member.unlockWallet();
     await vendor.expectHeading("Paid");
     await member.page.goto(invoiceLink);
-    await member.expectAlert("You have already paid this request.");
+    await member.expectAlert(
+      /You have already paid this request|Your payment of this request has not settled/,
+    );
   });
 
   await member.expectBalance("92.97");

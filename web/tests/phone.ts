@@ -123,7 +123,7 @@ export class Phone {
     await expect(this.page.getByRole("heading", { name, exact: true })).toBeVisible();
   }
 
-  async expectAlert(text: string): Promise<void> {
+  async expectAlert(text: string | RegExp): Promise<void> {
     await expect(this.page.getByRole("alert")).toContainText(text);
   }
 

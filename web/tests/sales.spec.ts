@@ -79,8 +79,9 @@ test("a sale needs no sync, and its refunds reach the customer", async ({ openPh
       await vendor.tapControl("Refund");
       await vendor.submitForm({ Amount: amount }, "Continue");
     };
-    for (const amount of ["2", "2"]) {
-      await reviewRefund(amount);
+    for (const isSecond of [false, true]) {
+      await reviewRefund("2");
+      if (isSecond) await vendor.page.getByLabel("already been refunded once").check();
       await vendor.tapControl("Pay 2.01");
       await vendor.expectHeading("Settled");
     }

@@ -13,8 +13,8 @@ use shardnote_protocol::{
     transaction::Transaction,
 };
 use shardnote_wallet::{
-    Direction, KeyDerivation, Operation, Payment, PaymentEvent, PaymentOptions, PaymentOutcome,
-    PaymentRequest, PaymentStatus, WaitTarget, Wallet, WalletOptions, WalletSetup,
+    Direction, KeyDerivation, Operation, Payment, PaymentEvent, PaymentIdOrigin, PaymentOptions,
+    PaymentOutcome, PaymentRequest, PaymentStatus, WaitTarget, Wallet, WalletOptions, WalletSetup,
 };
 use zeroize::Zeroizing;
 
@@ -76,6 +76,7 @@ impl Devnet {
         };
         let shield = PaymentRequest {
             id: SHIELD_PAYMENT_ID.parse()?,
+            id_origin: PaymentIdOrigin::Chosen,
             operation: Operation::Shield {
                 amount: TREASURY_BALANCE
                     .0

@@ -6,8 +6,8 @@ use shardnote_protocol::{builder::PlannedOutput, encryption::OutputRole};
 use shardnote_wallet_core::{
     error::Result,
     plan::{
-        DueRequest, Job, Operation, PaymentRequest, PayrollWork, RoundOptions, Step, check_lag,
-        plan_request,
+        DueRequest, Job, Operation, PaymentIdOrigin, PaymentRequest, PayrollWork, RoundOptions,
+        Step, check_lag, plan_request,
     },
     revision::PayrollRecord,
     store::Store,
@@ -47,6 +47,7 @@ pub(crate) fn plan_next_payout(
     let outputs = list_payouts(store, work).into_iter().next();
     let request = PaymentRequest {
         id: work.id.clone(),
+        id_origin: PaymentIdOrigin::Chosen,
         operation: Operation::Private(outputs.unwrap_or_default()),
     };
     let (attempts, has_wage) = (store.list_attempts(&work.id)?, !work.outputs.is_empty());

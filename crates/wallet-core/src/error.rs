@@ -277,6 +277,13 @@ pub enum WalletError {
         status: PaymentState,
         cause: Box<WalletError>,
     },
+    /// It has the code and the kind of `cause`.
+    #[error("{cause}")]
+    PaymentRefused {
+        id: PaymentId,
+        status: PaymentState,
+        cause: Box<WalletError>,
+    },
     #[error(
         "an equal payment with id=\"{id}\" and status={status} was made at {}, and no command in this directory has shown its result; this call has paid nothing",
         format_timestamp(*timestamp_ms)
@@ -310,6 +317,13 @@ pub enum WalletError {
     AmountMismatch,
     #[error("the invoice is one-time, and this wallet has already paid it with id=\"{id}\"")]
     InvoiceAlreadyPaid { id: PaymentId },
+    #[error(
+        "the invoice is one-time, and its payment with id=\"{id}\" has status={status}, so it can still arrive or come back; this call has paid nothing"
+    )]
+    InvoiceInTransit {
+        id: PaymentId,
+        status: PaymentStatus,
+    },
     #[error(
         "a transaction that pays an invoice must have no other output; use a payroll or one payment for each invoice"
     )]
@@ -537,6 +551,34 @@ impl WalletError {
     pub fn from_invalid_argument(detail: impl Into<String>) -> Self {
         Self::InvalidArgument {
             detail: detail.into(),
+        }
+    }
+
+    /// Returns the refusal of an invoice whose live payment `id` has `status`.
+    pub fn from_invoice_payment(id: PaymentId, status: PaymentStatus) -> Self {
+        match status {
+            PaymentStatus::Settled => Self::InvoiceAlreadyPaid { id },
+            _ => Self::InvoiceInTransit { id, status },
+        }
+    }
+
+    /// Returns the error whose code this one has.
+    pub fn root_cause(&self) -> &Self {
+        match self {
+            Self::PaymentRefused { cause, .. } => cause,
+            _ => self,
+        }
+    }
+
+    /// Returns the id and the status that every front end shows with this error.
+    pub fn cited_payment(&self) -> Option<(&PaymentId, PaymentState)> {
+        match self {
+            Self::AlreadyPaid { id } | Self::InvoiceAlreadyPaid { id } => {
+                Some((id, PaymentState::Stored(PaymentStatus::Settled)))
+            }
+            Self::InvoiceInTransit { id, status } => Some((id, PaymentState::Stored(*status))),
+            Self::PaymentRefused { id, status, .. } => Some((id, *status)),
+            _ => self.unfinished_payment(),
         }
     }
 

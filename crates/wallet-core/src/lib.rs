@@ -90,7 +90,7 @@ pub mod types {
             ChangedAddress, Outlier, PayrollControl, PayrollPlan, PayrollReview, PayrollRevision,
             ReviewedWage, UnpaidWage, Wage, WageResult, format_payroll_csv,
         },
-        plan::{Operation, PaymentRequest, generate_payment_id},
+        plan::{Operation, PaymentIdOrigin, PaymentRequest, generate_payment_id},
         platform::Callback,
         receipt::ReceiptNumber,
         requests::{RequestEntry, RequestTerms},

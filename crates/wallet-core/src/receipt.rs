@@ -28,7 +28,13 @@ shardnote_protocol::impl_redacted_debug!(ReceiptNumber);
 #[derive(BorshSerialize)]
 pub(crate) enum RefundKey<'a> {
     Chosen(&'a PaymentId),
+    /// The first refund of an amount.
     Amount(u64),
+    /// A further refund of `amount`. `index` starts at 1.
+    Repetition {
+        amount: u64,
+        index: u32,
+    },
 }
 
 impl ReceiptNumber {

@@ -6,25 +6,27 @@ use wasm_bindgen::prelude::*;
 
 use crate::{
     error::{Failure, Result},
+    orders::REFUND_REPEATED,
     wallet::WebWallet,
 };
 
 #[wasm_bindgen]
 impl WebWallet {
-    /// The key counts the saved refunds that this device knew before its sync. So two devices that
-    /// show the same state make one refund of an amount, and a later refund of that amount is another.
+    /// Fails with `refund_repeated`, and the number of the sale's refunds of `amount`, unless the vendor
+    /// has confirmed that number as `confirmed_equal_count`.
     #[wasm_bindgen(js_name = reviewRefund)]
-    pub async fn review_refund(&self, receipt: &str, amount: &str) -> Result<JsValue> {
+    pub async fn review_refund(
+        &self,
+        receipt: &str,
+        amount: &str,
+        confirmed_equal_count: usize,
+    ) -> Result<JsValue> {
         let (receipt, amount): (ReceiptNumber, Amount) = (receipt.parse()?, amount.parse()?);
-        let refunds = (self.context).read_store(move |store| store.list_sale_refunds(receipt));
-        let saved_count = (refunds.await?.iter())
-            .filter(|refund| refund.height.is_some())
-            .count();
-        let key = (saved_count > 0).then(|| format!("{saved_count}-{amount}").parse());
         let terms = RefundTerms {
             sale: SaleSelector::Receipt(receipt),
             amount: Some(amount),
-            key: key.transpose()?,
+            key: None,
+            confirmed_equal_count,
             payee: None,
             memo: None,
         };
@@ -33,11 +35,11 @@ impl WebWallet {
             .sales()
             .prepare_refund(terms, &self.payments.options))
         .await?;
-        if refund.is_repeated {
+        if refund.is_made {
             return Err(Failure::new(
-                "refund_repeated",
-                None,
-                "a device has already made this refund",
+                REFUND_REPEATED,
+                Some(refund.equal_count),
+                "the sale has a refund of this amount",
             ));
         }
         self.review_transfer(refund.transfer, true).await

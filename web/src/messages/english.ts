@@ -90,6 +90,8 @@ export const english = {
   dismiss: "Remove from the list",
   receipt: "Receipt",
   refund: "Refund",
+  formatRefundAgain: (count: number) =>
+    `This amount has already been refunded ${count === 1 ? "once" : `${count} times`}. Refund it again`,
   refundOf: "Refund of",
   returned: "Refunded so far",
   allowRefunds: "Let shops refund me",
@@ -248,6 +250,7 @@ export const english = {
     invalid_payee: "This is not a complete payment code. Scan or copy it again.",
     invalid_proof: "This is not a complete proof. Scan or copy it again.",
     invoice_already_paid: "You have already paid this request.",
+    invoice_in_transit: "Your payment of this request has not settled yet. Do not pay in another way.",
     mnemonic_checksum: "A word is wrong or out of order. Compare them with your paper.",
     move_incomplete:
       "The move from your old wallet has not ended. Open the wallet on the phone that started it.",
@@ -256,7 +259,8 @@ export const english = {
     other_payee: "This confirmation is for another wallet.",
     other_tab: "The wallet was opened in another tab.",
     refund_exceeds_sale: "That is more than is left of this sale. Nothing was paid.",
-    refund_repeated: "This refund has just been made, perhaps on another device. Check the history.",
+    refund_repeated:
+      "This amount has just been refunded, perhaps on another device, so nothing more was paid.",
     return_address_expired: "The sale is more than 90 days old. Pay the customer's code instead.",
     own_invoice: "This is your own request.",
     passphrase_mismatch: "The two passphrases differ.",

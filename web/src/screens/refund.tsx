@@ -8,15 +8,26 @@ import { Details, EntryDetails } from "../components/result";
 import { Screen } from "../components/screen";
 import { formatAmount, messages, normalizeAmount } from "../language";
 import { wallet } from "../wallet/client";
-import type { Entry } from "../wallet/types";
+import { convertToFailure, type Entry } from "../wallet/types";
 import { confirmPayment } from "./pay";
 
 export function Refund({ sale }: { sale: Entry }) {
   const text = messages.value;
   const review = useSignal<Entry>();
   const initialAmount = useSignal(sale.returnable ?? "");
+  /** The number of the sale's earlier refunds of the reviewed amount. */
+  const equalCount = useSignal(0);
   const reviewRefund = async (getField: (name: string) => string) => {
-    review.value = await wallet.reviewRefund(sale.receipt ?? "", normalizeAmount(getField("amount")));
+    const [receipt, amount] = [sale.receipt ?? "", normalizeAmount(getField("amount"))];
+    equalCount.value = 0;
+    try {
+      review.value = await wallet.reviewRefund(receipt, amount, 0);
+    } catch (error) {
+      const { code, number } = convertToFailure(error);
+      if (code !== "refund_repeated" || !number) throw error;
+      equalCount.value = number;
+      review.value = await wallet.reviewRefund(receipt, amount, number);
+    }
   };
   useEffect(() => () => void wallet.cancelReview(), []);
 
@@ -31,7 +42,14 @@ export function Refund({ sale }: { sale: Entry }) {
           submitLabel={text.formatPayButton(formatAmount(entry.total))}
           onSubmit={() => confirmPayment(entry.id)}
           hasTapGuard
-        />
+        >
+          {equalCount.value > 0 && (
+            <label class="field inline">
+              {text.formatRefundAgain(equalCount.value)}
+              <input type="checkbox" required />
+            </label>
+          )}
+        </Form>
       </Screen>
     );
   }

@@ -287,7 +287,8 @@ const api = {
   parsePayee: (text: string): PayeeTerms => wallet.parsePayee(text),
   reviewPayment: (payee: string, amount: string, memo: string, omitsReturnAddress: boolean): Promise<Entry> =>
     wallet.reviewPayment(payee, amount, memo, omitsReturnAddress),
-  reviewRefund: (receipt: string, amount: string): Promise<Entry> => wallet.reviewRefund(receipt, amount),
+  reviewRefund: (receipt: string, amount: string, confirmedEqualCount: number): Promise<Entry> =>
+    wallet.reviewRefund(receipt, amount, confirmedEqualCount),
   cancelReview: () => wallet.cancelReview(),
   dismissOrder: (id: string) => wallet.dismissOrder(id),
   createInvoice: (amount: string, memo: string, lifetimeSeconds: number): Promise<Invoice> =>

@@ -102,7 +102,7 @@ pub(super) async fn settle_payment(
     id: PaymentId,
     operation: Operation,
 ) -> Result<()> {
-    let request = PaymentRequest { id, operation };
+    let request = PaymentRequest::from_command(Some(id), operation);
     let line = format!("Submitted \"{}\" on shard {}", request.id, wallet.shard());
     let options = PaymentOptions {
         on_event: Some(Arc::new(move |event| {

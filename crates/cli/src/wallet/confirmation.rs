@@ -6,8 +6,8 @@ use anyhow::{Context, Result};
 use serde_json::json;
 use shardnote_command::output::{Report, print_progress};
 use shardnote_wallet::{
-    ConfirmedPayment, Outcome, Payee, PaymentOptions, PaymentRequest, Transfer, TransferAmount,
-    Wallet,
+    ConfirmedPayment, Outcome, Payee, PaymentIdOrigin, PaymentOptions, PaymentRequest, Transfer,
+    TransferAmount, Wallet,
 };
 use tokio::sync::oneshot;
 
@@ -67,7 +67,8 @@ pub(super) async fn report_declined_payment(
     options: &PaymentOptions,
 ) -> Result<Report> {
     const MESSAGE: &str = "the payment was not confirmed, so this command has paid nothing";
-    let is_id_random = options.is_id_implicit && request.operation.find_invoice().is_none();
+    let is_id_random =
+        request.id_origin != PaymentIdOrigin::Chosen && request.operation.find_invoice().is_none();
     let lookup = match is_id_random {
         true => None,
         false => (wallet.look_up_declined_payment(request, options).await).context(MESSAGE)?,

@@ -73,7 +73,7 @@ mod tests {
             "# Error codes
 
 A wallet command that fails prints `error`, which is for people, and `error_code`, which is for programs. The HTTP API adds the class
-as `code`. An error of the class `unavailable` can succeed later with the same id. A payment whose error has an `id` may still be made.
+as `code`. An error of the class `unavailable` can succeed later with the same id. An error about a payment has its `id` and `status`.
 
 This page is generated from the source: `{UPDATE_VARIABLE}=1 cargo nextest run --release --lib error_codes` writes it.
 

@@ -6,7 +6,7 @@ use shardnote_wallet::{MoveState, ReceiptNumber, WalletError};
 /// `has_allow_delay` tells whether the command has `--allow-delay`.
 pub(super) fn get_advice(error: &WalletError, has_allow_delay: bool) -> Option<String> {
     use WalletError::*;
-    Some(match error {
+    Some(match error.root_cause() {
         Stale { .. } | ChainBehind { .. } if has_allow_delay => {
             "retry later, or pass --allow-delay to pay what is due now".into()
         }
@@ -38,6 +38,9 @@ pub(super) fn get_advice(error: &WalletError, has_allow_delay: bool) -> Option<S
         }
         InterruptedPayment { id, .. } => format!(
             "repeat the command with --id \"{id}\", which pays once and shows the result; for another purchase, pass a new --id"
+        ),
+        InvoiceInTransit { id, .. } => format!(
+            "do not pay in another way: repeating the command with --id \"{id}\" waits for that payment"
         ),
         RequestIdPaid { .. } => {
             "pass a new --id for a new sale, or --recover if this is the same order".into()

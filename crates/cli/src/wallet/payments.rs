@@ -16,9 +16,9 @@ use shardnote_protocol::{
     text::{Memo, PaymentId},
 };
 use shardnote_wallet::{
-    Callback, ConfirmedPayment, ErrorKind, Operation, Outcome, PaymentEvent, PaymentOptions,
-    PaymentOutcome, PaymentRequest, PaymentState, PaymentStatus, Quote, Transfer, TransferAmount,
-    WaitTarget, Wallet, WalletError, generate_payment_id,
+    Callback, ConfirmedPayment, ErrorKind, Operation, Outcome, PaymentEvent, PaymentIdOrigin,
+    PaymentOptions, PaymentOutcome, PaymentRequest, PaymentState, PaymentStatus, Quote, Transfer,
+    TransferAmount, WaitTarget, Wallet, WalletError,
 };
 
 use super::{
@@ -146,13 +146,17 @@ impl SendArguments {
             }
             _ => None,
         };
-        let is_id_implicit = self.id.is_none();
         let payee = PaymentUri::parse_payee(&self.to, wallet.genesis().id())?;
+        let (id, id_origin) = match self.id {
+            Some(id) => (id, PaymentIdOrigin::Chosen),
+            None => (
+                wallet.select_payment_id(&payee).await?,
+                PaymentIdOrigin::Implicit,
+            ),
+        };
         let transfer = Transfer {
-            id: match self.id {
-                Some(id) => id,
-                None => wallet.select_payment_id(&payee).await?,
-            },
+            id,
+            id_origin,
             payee,
             amount: match self.amount {
                 Some(amount) => TransferAmount::Exact(amount.0),
@@ -168,14 +172,8 @@ impl SendArguments {
                 .build_options(ProgressPrinter::default().to_callback())
         };
         if self.needs_confirmation {
-            let options = PaymentOptions {
-                is_id_implicit,
-                ..options
-            };
             return match confirm_transfer(wallet, transfer, &options).await? {
-                Answer::Confirmed(payment) => {
-                    (self.common.pay_request(wallet, payment, is_id_implicit)).await
-                }
+                Answer::Confirmed(payment) => self.common.pay_request(wallet, payment).await,
                 Answer::Declined(request) => {
                     report_declined_payment(wallet, &request, &options).await
                 }
@@ -195,9 +193,7 @@ impl SendArguments {
         } else if self.amount.is_none() {
             print_progress(&format!("The request is for {amount}."));
         }
-        self.common
-            .pay_request(wallet, request.into(), is_id_implicit)
-            .await
+        self.common.pay_request(wallet, request.into()).await
     }
 }
 
@@ -288,26 +284,13 @@ impl WaitArguments {
         id: Option<PaymentId>,
         operation: Operation,
     ) -> Result<Report> {
-        let is_id_implicit = id.is_none();
-        let request = PaymentRequest {
-            id: id.unwrap_or_else(generate_payment_id),
-            operation,
-        };
-        self.pay_request(wallet, request.into(), is_id_implicit)
-            .await
+        let request = PaymentRequest::from_command(id, operation);
+        self.pay_request(wallet, request.into()).await
     }
 
     /// Fails unless the payment reaches the requested status, and reports its id either way.
-    async fn pay_request(
-        self,
-        wallet: &Wallet,
-        payment: ConfirmedPayment,
-        is_id_implicit: bool,
-    ) -> Result<Report> {
-        let options = PaymentOptions {
-            is_id_implicit,
-            ..self.build_options(ProgressPrinter::default().to_callback())
-        };
+    async fn pay_request(self, wallet: &Wallet, payment: ConfirmedPayment) -> Result<Report> {
+        let options = self.build_options(ProgressPrinter::default().to_callback());
         let interrupt = async { drop(wait_for_signal().await) };
         let mut unprinted_report = None;
         let print_outcome = |outcome: &PaymentOutcome| {

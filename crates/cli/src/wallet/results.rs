@@ -27,7 +27,7 @@ pub(super) struct Failure {
     /// For `payroll_changed`, the newest revision.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub newest_revision: Option<u32>,
-    /// The payment that may still be made.
+    /// The payment that the error is about. Its `status` tells whether it may still be made.
     #[serde(flatten)]
     pub payment: Option<PaymentResult>,
 }
@@ -136,7 +136,7 @@ pub(super) struct PayrollResult {
 /// Adds to `message` what the user needs of `cause` and its own message may not hold.
 fn format_error_message(message: &str, cause: &WalletError) -> String {
     let message = remove_rule_ids(message);
-    match cause {
+    match cause.root_cause() {
         WalletError::RequestIdPaid { received, .. } => {
             format!("{message}, with received={received}")
         }
@@ -157,7 +157,7 @@ impl Failure {
                 _ => None,
             },
             payment: error
-                .unfinished_payment()
+                .cited_payment()
                 .map(|(id, status)| PaymentResult::new(id, status)),
         }
     }

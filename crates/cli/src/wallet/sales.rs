@@ -14,8 +14,8 @@ use shardnote_protocol::{
     text::{Memo, PaymentId},
 };
 use shardnote_wallet::{
-    Finality, PaymentOptions, PaymentRequest, PaymentStatus, ReceiptNumber, Refund, RefundStatus,
-    RefundTerms, SaleEntry, SaleSelector, Wallet, WalletError, format_time,
+    Finality, PaymentOptions, PaymentOutcome, PaymentRequest, PaymentStatus, ReceiptNumber, Refund,
+    RefundStatus, RefundTerms, SaleEntry, SaleSelector, Wallet, WalletError, format_time,
 };
 use utoipa::ToSchema;
 
@@ -112,22 +112,19 @@ impl PreparedRefund {
         })
     }
 
-    /// `status` is that of the payment of `self.request`.
+    /// `outcome` is that of the payment of `self.request`.
     pub async fn read_result(
         self,
         wallet: &Wallet,
-        status: PaymentStatus,
+        outcome: PaymentOutcome,
     ) -> Result<RefundResult, WalletError> {
         let selector = SaleSelector::Receipt(self.refund.receipt);
         Ok(RefundResult {
             id: self.request.id.to_string(),
-            status: RefundStatus(status),
+            status: RefundStatus(outcome.status),
             amount: self.amount,
-            repeated: self.refund.is_repeated,
-            finality: Finality {
-                as_of: wallet.read_sync_state().await?.height,
-                is_final: status == PaymentStatus::Settled,
-            },
+            repeated: outcome.is_repeated,
+            finality: outcome.finality,
             sale: wallet.sales().get_sale(selector).await?,
         })
     }
@@ -197,6 +194,7 @@ impl RefundArguments {
             sale: self.selector.into_selector(),
             amount: self.amount,
             key: self.id,
+            confirmed_equal_count: 0,
             payee: self.to.map(parse_payee).transpose()?,
             memo: self.memo,
         };
@@ -206,10 +204,10 @@ impl RefundArguments {
         let outcome = wallet
             .pay_until(&refund.request, &options, interrupt)
             .await?;
-        let result = refund.read_result(wallet, outcome.status).await?;
+        let result = refund.read_result(wallet, outcome).await?;
         if result.repeated {
             print_progress(
-                "Note: an earlier command has made this refund, so nothing more was paid. Another refund of the same amount needs a new --id.",
+                "Note: another command has made this refund, so nothing more was paid. Another refund of the same amount needs a new --id.",
             );
         }
         let failure = describe_failure(result.status.0).map(|(error_code, cause)| Failure {

@@ -190,7 +190,6 @@ impl Claims<'_> {
         };
         let options = PaymentOptions {
             wait_target: WaitTarget::Settled,
-            is_id_implicit: false,
             ..options.clone()
         };
         for _ in 0..MAX_ROUND_COUNT {

@@ -9,8 +9,8 @@ use std::{
 
 use shardnote_protocol::{chain::ChainId, keys::WalletKind, request::RequestKind};
 use shardnote_wallet_core::{
-    ConfirmedPayment, Outcome, PaymentEvent, PaymentOptions, PaymentState, PaymentStatus, Transfer,
-    TransferAmount, WaitTarget, WalletError,
+    ConfirmedPayment, Outcome, PaymentEvent, PaymentIdOrigin, PaymentOptions, PaymentState,
+    PaymentStatus, Transfer, TransferAmount, WaitTarget, WalletError,
 };
 use tokio::time::Instant;
 
@@ -25,6 +25,7 @@ async fn answer_review(
 ) -> Option<ConfirmedPayment> {
     let transfer = Transfer {
         id: "lunch".parse().unwrap(),
+        id_origin: PaymentIdOrigin::Chosen,
         payee: device.world.create_payee(REMOTE_SHARD),
         amount: TransferAmount::Exact(amount),
         memo: Default::default(),
@@ -179,6 +180,7 @@ async fn invoice_that_expires_during_the_confirmation_is_refused() {
             .await;
         let transfer = Transfer {
             id: "lunch".parse().unwrap(),
+            id_origin: PaymentIdOrigin::Chosen,
             payee: invoice.unwrap().1,
             amount: TransferAmount::Exact(10),
             memo: Default::default(),

@@ -29,8 +29,8 @@ use shardnote_protocol::{
 };
 use shardnote_wallet::MemoryStorage;
 use shardnote_wallet_core::{
-    KeyDerivation, Operation, PaymentOptions, PaymentRequest, PaymentStatus, RequestEntry,
-    RequestTerms, WaitTarget, Wallet,
+    KeyDerivation, Operation, PaymentIdOrigin, PaymentOptions, PaymentRequest, PaymentStatus,
+    RequestEntry, RequestTerms, WaitTarget, Wallet,
     backend::Backend,
     context::Context,
     error::Result,
@@ -697,6 +697,7 @@ impl Device {
     pub fn build_payment(&self, id: &str, shard: ShardId, value: u64) -> PaymentRequest {
         PaymentRequest {
             id: id.parse().unwrap(),
+            id_origin: PaymentIdOrigin::Chosen,
             operation: Operation::Private(vec![self.world.create_payee(shard).plan_output(value)]),
         }
     }

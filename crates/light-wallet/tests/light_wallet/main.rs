@@ -10,6 +10,7 @@ mod dates;
 mod devices;
 mod gateway;
 mod harness;
+mod ids;
 mod income;
 mod interleavings;
 mod issuing;

@@ -9,8 +9,8 @@ use shardnote_protocol::{
     request::{PaymentUri, RequestKind},
 };
 use shardnote_wallet_core::{
-    MoveReport, Operation, PaymentOptions, PaymentRequest, PaymentStatus, RequestTerms, Transfer,
-    TransferAmount, Wage, WaitTarget, error::Result, generate_payment_id,
+    MoveReport, Operation, PaymentIdOrigin, PaymentOptions, PaymentRequest, PaymentStatus,
+    RequestTerms, Transfer, TransferAmount, Wage, WaitTarget, error::Result, generate_payment_id,
 };
 
 use crate::harness::*;
@@ -57,6 +57,7 @@ async fn try_payment(device: &Device, id: &str, payee: &PaymentUri) -> String {
     let options = PaymentOptions::default();
     let transfer = Transfer {
         id: id.parse().unwrap(),
+        id_origin: PaymentIdOrigin::Chosen,
         payee: payee.clone(),
         amount: TransferAmount::Exact(5),
         memo: Default::default(),
@@ -520,19 +521,23 @@ async fn successor_that_is_restored_before_the_end_of_the_move_pays_no_id() {
             try_payment(&restored, "rent", &member).await,
             "move_incomplete"
         );
-        let options = PaymentOptions {
-            is_id_implicit: true,
-            ..PaymentOptions::default()
-        };
-        let build_payment = |payee: &PaymentUri| {
-            PaymentRequest::new(Operation::Private(vec![payee.plan_output(5)]))
-        };
-        let refusal = restored.pay(&build_payment(&invoice), &options).await;
-        assert_eq!(refusal.unwrap_err().code(), "move_incomplete");
-        restored
-            .pay(&build_payment(&member), &options)
-            .await
-            .unwrap();
+        let options = PaymentOptions::default();
+        for id_origin in [PaymentIdOrigin::Generated, PaymentIdOrigin::Implicit] {
+            let pay_without_id = async |payee: &PaymentUri| {
+                let transfer = Transfer {
+                    id: restored.select_payment_id(payee).await?,
+                    id_origin,
+                    payee: payee.clone(),
+                    amount: TransferAmount::Exact(5),
+                    memo: Default::default(),
+                };
+                let (request, _) = restored.prepare_transfer(transfer, &options).await?;
+                restored.pay(&request, &options).await
+            };
+            let refusal = pay_without_id(&invoice).await;
+            assert_eq!(refusal.unwrap_err().code(), "move_incomplete");
+            pay_without_id(&member).await.unwrap();
+        }
 
         // The next successor inherits the refusal, until both moves have ended.
         let third = world.create_wallet_of_kind(kind).await;

@@ -13,8 +13,8 @@ use shardnote_protocol::{
     request::{PaymentUri, RequestKind, get_expiry_interval, get_tag_period},
 };
 use shardnote_wallet_core::{
-    Operation, Outcome, PaymentRequest, PaymentStatus, RequestStatus, RequestTerms, Transfer,
-    TransferAmount, WaitTarget,
+    Operation, Outcome, PaymentIdOrigin, PaymentRequest, PaymentStatus, RequestStatus,
+    RequestTerms, Transfer, TransferAmount, WaitTarget,
 };
 
 use crate::harness::{Device, EPOCH, HOME_SHARD, REMOTE_SHARD, World, build_options};
@@ -37,6 +37,7 @@ pub async fn issue_invoice(shop: &Device, amount: u64) -> PaymentUri {
 fn build_payment(id: &str, output: PlannedOutput) -> PaymentRequest {
     PaymentRequest {
         id: id.parse().unwrap(),
+        id_origin: PaymentIdOrigin::Chosen,
         operation: Operation::Private(vec![output]),
     }
 }
@@ -245,6 +246,7 @@ async fn pay_with_memo(
     let options = build_options(WaitTarget::Settled);
     let transfer = Transfer {
         id: customer.select_payment_id(invoice).await.unwrap(),
+        id_origin: PaymentIdOrigin::Generated,
         payee: invoice.clone(),
         amount: TransferAmount::Requested,
         memo: memo.parse().unwrap(),

@@ -20,7 +20,7 @@ use shardnote_protocol::{
     transaction::Transaction,
 };
 use shardnote_wallet_core::{
-    ErrorKind, Operation, Outcome, PaymentRequest, WaitTarget,
+    ErrorKind, Operation, Outcome, PaymentIdOrigin, PaymentRequest, WaitTarget,
     error::{Result, WalletError},
 };
 
@@ -60,6 +60,7 @@ fn build_payment(world: &World, id: u64) -> PaymentRequest {
         });
     PaymentRequest {
         id: id.to_string().parse().unwrap(),
+        id_origin: PaymentIdOrigin::Chosen,
         operation: Operation::Private(outputs.collect()),
     }
 }

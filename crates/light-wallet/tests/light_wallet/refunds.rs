@@ -11,8 +11,9 @@ use shardnote_protocol::{
     return_address::RETURN_DAY_COUNT,
 };
 use shardnote_wallet_core::{
-    HistoryQuery, PaymentOptions, PaymentStatus, ReceiptNumber, RefundTerms, RequestTerms,
-    SaleSelector, Transfer, TransferAmount, WaitTarget, generate_payment_id, setup::KeySource,
+    HistoryQuery, PaymentIdOrigin, PaymentOptions, PaymentStatus, ReceiptNumber, RefundTerms,
+    RequestTerms, SaleSelector, Transfer, TransferAmount, WaitTarget, generate_payment_id,
+    setup::KeySource,
 };
 
 use crate::harness::*;
@@ -47,6 +48,7 @@ async fn pay_payee(
     };
     let transfer = Transfer {
         id: generate_payment_id(),
+        id_origin: PaymentIdOrigin::Generated,
         payee,
         amount: TransferAmount::Exact(amount),
         memo: "m".repeat(64).parse().unwrap(),
@@ -65,6 +67,7 @@ fn build_terms(receipt: ReceiptNumber, amount: u64) -> RefundTerms {
         sale: SaleSelector::Receipt(receipt),
         amount: Some(Amount(amount)),
         key: None,
+        confirmed_equal_count: 0,
         payee: None,
         memo: None,
     }
@@ -206,6 +209,12 @@ async fn concurrent_copies_never_return_more_than_the_sale() {
         let errors = results
             .iter()
             .filter_map(|result| Some(result.as_ref().err()?.code()));
+        let outcomes = results.iter().flatten();
+        assert_eq!(
+            outcomes.filter(|outcome| outcome.is_repeated).count(),
+            usize::from(amounts[0] == amounts[1]),
+            "{kind:?} {amounts:?}"
+        );
         assert_eq!(
             Vec::from_iter(errors),
             vec!["refund_exceeds_sale"; refusal_count],
@@ -289,4 +298,34 @@ async fn refund_needs_a_request_without_a_valid_return_address() {
         assert_eq!(pay_refund(&shop, terms).await, expected);
     }
     assert_eq!(customer.sync_and_verify().await, FUNDS - FEE);
+}
+
+#[tokio::test(start_paused = true)]
+async fn second_equal_refund_needs_a_key_or_a_confirmation() {
+    for kind in KINDS {
+        let world = World::start().await;
+        let shop = create_shop(&world, kind, HOME_SHARD).await;
+        let customer = world.create_funded_wallet(FUNDS).await;
+        let receipt = buy_item(&customer, &shop).await;
+        let stale_copy = shop.copy_database();
+        // The key, the confirmed number of equal refunds, and the expected total of all refunds.
+        for (device, key, confirmed_equal_count, expected_total) in [
+            (&shop, Some("first"), 0, 10),
+            (&stale_copy, None, 0, 10),
+            (&shop, None, 1, 20),
+            (&stale_copy, None, 1, 20),
+            (&shop, None, 0, 20),
+            (&stale_copy, None, 2, 30),
+            (&shop, None, 2, 30),
+            (&shop, Some("fourth"), 0, 40),
+        ] {
+            let terms = RefundTerms {
+                key: key.map(|key| key.parse().unwrap()),
+                confirmed_equal_count,
+                ..build_terms(receipt, 10)
+            };
+            assert_eq!(pay_refund(device, terms).await, Ok(PaymentStatus::Settled));
+            assert_eq!(fetch_returned(device, receipt).await, expected_total);
+        }
+    }
 }

@@ -20,8 +20,8 @@ use shardnote_protocol::{
     text::{Memo, PaymentId},
 };
 use shardnote_wallet::{
-    PaymentEvent, PaymentOptions, PaymentStatus, RequestEntry, RequestStatus, RequestTerms,
-    Transfer, TransferAmount, generate_payment_id,
+    PaymentEvent, PaymentIdOrigin, PaymentOptions, PaymentStatus, RequestEntry, RequestStatus,
+    RequestTerms, Transfer, TransferAmount, generate_payment_id,
 };
 use tokio::task::JoinSet;
 
@@ -234,6 +234,7 @@ impl MemberPayments {
         );
         let transfer = Transfer {
             id: wallet.select_payment_id(&invoice).await?,
+            id_origin: PaymentIdOrigin::Generated,
             payee: invoice,
             amount: TransferAmount::Exact(payer.next_amount()),
             memo: Memo::default(),

@@ -37,6 +37,7 @@ macro_rules! define_error_codes {
         impl WalletError {
             fn classify(&self) -> (ErrorKind, &'static str) {
                 match self {
+                    Self::PaymentRefused { cause, .. } => cause.classify(),
                     $($pattern => (ErrorKind::$kind, $code),)+
                 }
             }
@@ -124,9 +125,11 @@ define_error_codes! {
     Self::InvalidWages { .. } => InvalidInput "invalid_wages"
         "Rows of the payroll cannot be paid. The message lists their lines.",
     Self::InvoiceAlreadyPaid { .. } => Conflict "invoice_already_paid"
-        "The wallet has paid the invoice under the id in the message.",
+        "The invoice has a settled payment under another id, which the error names.",
     Self::InvoiceInPayout => InvalidInput "invoice_in_payout"
         "One transaction cannot pay an invoice and another payee.",
+    Self::InvoiceInTransit { .. } => Conflict "invoice_in_transit"
+        "The invoice has a payment that is not settled. Repeat the command with that payment's id to wait for it.",
     Self::InvoiceLifetime { .. } => InvalidInput "invoice_lifetime"
         "A light wallet's invoice must expire sooner.",
     Self::Io { .. } => Internal "io"

@@ -7,7 +7,10 @@ use shardnote_protocol::text::{Memo, PaymentId};
 use crate::{
     Wallet,
     error::{Result, WalletError},
-    plan::{DueRequest, Job, Operation, PaymentRequest, Step, check_lag, generate_payment_id},
+    plan::{
+        DueRequest, Job, Operation, PaymentIdOrigin, PaymentRequest, Step, check_lag,
+        generate_payment_id,
+    },
     spend::{
         ConflictCounter, Payer, PaymentOptions, Transfer, TransferAmount, WaitTarget,
         finish_pending_transactions, wait_for_payment, wait_until_saved,
@@ -39,7 +42,6 @@ pub(super) async fn forward_money(
     let payer = wallet.payer();
     let options = &PaymentOptions {
         wait_target: WaitTarget::Settled,
-        is_id_implicit: false,
         omits_return_address: true,
         ..options.clone()
     };
@@ -122,6 +124,7 @@ async fn forward_balances(
             wallet,
             PaymentRequest {
                 id: generate_id(),
+                id_origin: PaymentIdOrigin::Generated,
                 operation,
             },
             options,
@@ -137,6 +140,7 @@ async fn forward_balances(
     }
     let transfer = Transfer {
         id: generate_id(),
+        id_origin: PaymentIdOrigin::Generated,
         payee: target.request.clone(),
         amount: TransferAmount::All,
         memo: memo.clone(),

@@ -21,7 +21,10 @@ use crate::{
     account::Account,
     error::{Result, RowError, WalletError},
     order_tag::compute_order_digest,
-    plan::{Operation, PaymentRequest, PayrollWork, check_invoice, check_lag, plan_payment_output},
+    plan::{
+        Operation, PaymentIdOrigin, PaymentRequest, PayrollWork, check_invoice, check_lag,
+        plan_payment_output,
+    },
     revision::{PlanDigest, RevisionKind, compute_wage_digest},
     spend::{Payer, PaymentOptions, Quote, finish_pending_transactions},
     storage::Lease,
@@ -254,6 +257,7 @@ fn check_due_rows<'a>(
     let check_output = |output: &PlannedOutput| {
         let request = PaymentRequest {
             id: id.clone(),
+            id_origin: PaymentIdOrigin::Chosen,
             operation: Operation::Private(vec![output.clone()]),
         };
         request.validate(store.account)?;

@@ -9,7 +9,7 @@ use shardnote_protocol::{
     text::PaymentId,
 };
 
-use super::{Operation, PaymentRequest, Step};
+use super::{Operation, PaymentIdOrigin, PaymentRequest, Step};
 use crate::{
     error::{Result, WalletError},
     intent::IntentState,
@@ -32,18 +32,22 @@ pub struct DueRequest {
 /// Passes what is due of a valid `request` to `plan`, unless nothing is or it must wait.
 pub fn plan_request(
     store: &Store,
-    request: PaymentRequest,
+    mut request: PaymentRequest,
     allow_delay: bool,
     plan: impl FnOnce(DueRequest) -> Result<Step>,
 ) -> Result<Step> {
     request.check_shards(store.account)?;
-    let PaymentRequest { id, mut operation } = request;
-    check_payroll_id(store, &id, &operation)?;
-    let Some(resources) = remove_paid_parts(store, &id, &mut operation)? else {
+    check_payroll_id(store, &request.id, &request.operation)?;
+    let Some(resources) = remove_paid_parts(store, &mut request)? else {
         return Ok(Step::Skip);
     };
+    let PaymentRequest {
+        id,
+        id_origin,
+        operation,
+    } = request;
     if operation.moves_money() {
-        store.check_id_ownership(&id)?;
+        store.check_payable_id(&id, id_origin)?;
     }
     for resource in &resources {
         if store.find_lock_holder(resource)?.is_some() {
@@ -97,28 +101,38 @@ fn check_payroll_id(store: &Store, id: &PaymentId, operation: &Operation) -> Res
 /// Fails if another copy of the wallet has used a part of `request` for another payee or amount.
 pub fn check_parts(store: &Store, mut request: PaymentRequest) -> Result<()> {
     check_payroll_id(store, &request.id, &request.operation)?;
-    remove_paid_parts(store, &request.id, &mut request.operation).map(drop)
+    remove_paid_parts(store, &mut request).map(drop)
 }
 
-/// An attempt that paid nothing may have had another amount or memo, and that of a wage another address
-/// (rule LOCK-4). A mark counts even if it is refunded.
-fn is_attempt_of(attempt: &Payment, output: &PlannedOutput) -> bool {
-    if attempt.is_wage() && !attempt.status.is_live() {
+/// The only comparison of a private payment's terms with an earlier attempt of its part.
+///
+/// If that attempt paid nothing, a wage may have had any terms (rule LOCK-4), a payment of the whole
+/// balance another amount, and an id that no user has chosen another memo. A mark counts even if it is
+/// refunded.
+fn is_attempt_of(
+    attempt: &Payment,
+    output: &PlannedOutput,
+    id_origin: PaymentIdOrigin,
+    whole_balance: Option<u64>,
+) -> bool {
+    let is_unpaid = !attempt.status.is_live();
+    if attempt.is_wage() && is_unpaid {
         return attempt.status == PaymentStatus::Failed || !attempt.is_paid_otherwise();
     }
+    let has_same_amount =
+        attempt.amount == output.value || (is_unpaid && whole_balance == Some(output.value));
     // A payroll compares the memos of its wages itself.
-    let has_same_terms =
-        attempt.amount == output.value && (attempt.is_wage() || attempt.memo == output.memo);
-    attempt.address() == Some(&output.address) && (has_same_terms || !attempt.status.is_live())
+    let has_same_memo = attempt.is_wage()
+        || attempt.memo == output.memo
+        || (is_unpaid && id_origin != PaymentIdOrigin::Chosen);
+    attempt.address() == Some(&output.address) && has_same_amount && has_same_memo
 }
 
-/// Removes the parts that are paid or in progress from `operation`. Returns what the rest must
+/// Removes the parts that are paid or in progress from `request`. Returns what the rest must
 /// lock besides notes, or `None` if no part remains.
-fn remove_paid_parts(
-    store: &Store,
-    id: &PaymentId,
-    operation: &mut Operation,
-) -> Result<Option<Vec<Resource>>> {
+fn remove_paid_parts(store: &Store, request: &mut PaymentRequest) -> Result<Option<Vec<Resource>>> {
+    let (id, id_origin, operation) = (&request.id, request.id_origin, &mut request.operation);
+    let whole_balance = store.read_intent(id)?.whole_balance;
     let mut resources = Vec::new();
     let mut claim_part = |part_index, is_same_payment: &dyn Fn(&Payment) -> bool| {
         let state = store.read_intent_state(id, part_index)?;
@@ -137,7 +151,8 @@ fn remove_paid_parts(
     let is_unpaid = match operation {
         Operation::Private(outputs) if outputs.iter().any(is_payment) => {
             for output in std::mem::take(outputs) {
-                let is_same_payment = |attempt: &Payment| is_attempt_of(attempt, &output);
+                let is_same_payment =
+                    |attempt: &Payment| is_attempt_of(attempt, &output, id_origin, whole_balance);
                 if !is_payment(&output) || claim_part(output.part_index, &is_same_payment)? {
                     outputs.push(output);
                 }
@@ -194,7 +209,10 @@ pub fn check_invoice(store: &Store, output: &PlannedOutput, id: &PaymentId) -> R
     let is_other_payment =
         |payment: &Payment| payment.id != *id || payment.address() != Some(&output.address);
     match payments.into_iter().find(is_other_payment) {
-        Some(payment) => Err(WalletError::InvoiceAlreadyPaid { id: payment.id }),
+        Some(payment) => Err(WalletError::from_invoice_payment(
+            payment.id,
+            payment.status,
+        )),
         None if store
             .list_live_payments(&output.address, Direction::Outgoing)?
             .is_empty() =>

@@ -18,7 +18,9 @@ use shardnote_protocol::{
 
 pub use self::{
     due::{DueRequest, check_invoice, check_lag, check_parts, plan_request},
-    request::{Operation, PaymentRequest, generate_payment_id, plan_payment_output},
+    request::{
+        Operation, PaymentIdOrigin, PaymentRequest, generate_payment_id, plan_payment_output,
+    },
 };
 use crate::{
     error::Result,

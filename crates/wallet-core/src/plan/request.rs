@@ -39,11 +39,24 @@ pub enum Operation {
     Clear { payee: ClearAddress, amount: u64 },
 }
 
+/// Who has selected the id of a payment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum PaymentIdOrigin {
+    /// The user. It fixes the payment's terms, and an earlier wallet may have paid it (rule MOVE-5).
+    Chosen,
+    /// The wallet, for a caller that stores the id or derives it again.
+    Generated,
+    /// The wallet, for a command that its user may repeat without the id. The call reports
+    /// [`crate::PaymentEvent::IdAssigned`], and rule GUARD-1 can refuse it.
+    Implicit,
+}
+
 /// One transaction of a payment.
 #[derive(Clone)]
 pub struct PaymentRequest {
     /// The idempotency key: each part of one id is paid at most once.
     pub id: PaymentId,
+    pub id_origin: PaymentIdOrigin,
     pub operation: Operation,
 }
 
@@ -166,6 +179,20 @@ impl PaymentRequest {
     pub fn new(operation: Operation) -> Self {
         Self {
             id: generate_payment_id(),
+            id_origin: PaymentIdOrigin::Generated,
+            operation,
+        }
+    }
+
+    /// Returns the request of a command whose user may have chosen `id`.
+    pub fn from_command(id: Option<PaymentId>, operation: Operation) -> Self {
+        let (id, id_origin) = match id {
+            Some(id) => (id, PaymentIdOrigin::Chosen),
+            None => (generate_payment_id(), PaymentIdOrigin::Implicit),
+        };
+        Self {
+            id,
+            id_origin,
             operation,
         }
     }

@@ -10,6 +10,8 @@ use shardnote_protocol::{
 use super::SaleSelector;
 use crate::{
     error::{Result, WalletError},
+    payment::Payment,
+    plan::PaymentIdOrigin,
     receipt::{ReceiptNumber, RefundKey},
     spend::{Transfer, TransferAmount},
     store::Store,
@@ -23,6 +25,9 @@ pub struct RefundTerms {
     pub amount: Option<Amount>,
     /// The idempotency key within the sale. Without it, the amount identifies the refund.
     pub key: Option<PaymentId>,
+    /// Without `key`: how many refunds of this amount the user has seen and wants this one to follow.
+    /// If the sale has more, the call repeats the next of those.
+    pub confirmed_equal_count: usize,
     /// Replaces the return address.
     pub payee: Option<PaymentUri>,
     /// `None` selects a text with the receipt number.
@@ -34,8 +39,29 @@ pub struct Refund {
     /// That of the sale.
     pub receipt: ReceiptNumber,
     pub transfer: Transfer,
-    /// Whether an earlier call on any copy has made this refund, so that paying it pays nothing.
-    pub is_repeated: bool,
+    /// Whether the history has this refund, so that paying it pays nothing. Otherwise a concurrent call
+    /// can still make it first, which only [`crate::PaymentOutcome::is_repeated`] tells.
+    pub is_made: bool,
+    /// The number of the sale's refunds of this amount that are pending, saved or settled.
+    pub equal_count: usize,
+}
+
+/// Returns the id of a refund of `amount` without a key. `equal_refunds` are the sale's live refunds of
+/// that amount under any key, oldest first.
+fn select_refund_id(
+    receipt: ReceiptNumber,
+    amount: u64,
+    equal_refunds: &[Payment],
+    confirmed_equal_count: usize,
+) -> PaymentId {
+    if let Some(refund) = equal_refunds.get(confirmed_equal_count) {
+        return refund.id.clone();
+    }
+    let repetitions = (1..).map(|index| RefundKey::Repetition { amount, index });
+    (std::iter::once(RefundKey::Amount(amount)).chain(repetitions))
+        .map(|key| receipt.derive_refund_id(&key))
+        .find(|id| equal_refunds.iter().all(|refund| refund.id != *id))
+        .expect("the keys outnumber the refunds")
 }
 
 pub(super) fn plan_refund(store: &Store, terms: RefundTerms) -> Result<Refund> {
@@ -45,10 +71,20 @@ pub(super) fn plan_refund(store: &Store, terms: RefundTerms) -> Result<Refund> {
     if terms.key == Some(PaymentId::default()) {
         return Err(WalletError::EmptyPaymentId);
     }
-    let key = (terms.key.as_ref()).map_or(RefundKey::Amount(amount), RefundKey::Chosen);
-    let id = receipt.derive_refund_id(&key);
-    let is_repeated = (store.read_part(&id, 0)?).is_some_and(|attempt| attempt.status.is_live());
-    if !is_repeated {
+    let mut equal_refunds = store.list_sale_refunds(receipt)?;
+    equal_refunds.retain(|refund| refund.status.is_live() && refund.amount == amount);
+    let (id, id_origin) = match &terms.key {
+        Some(key) => (
+            receipt.derive_refund_id(&RefundKey::Chosen(key)),
+            PaymentIdOrigin::Chosen,
+        ),
+        None => (
+            select_refund_id(receipt, amount, &equal_refunds, terms.confirmed_equal_count),
+            PaymentIdOrigin::Generated,
+        ),
+    };
+    let is_made = (store.read_part(&id, 0)?).is_some_and(|attempt| attempt.status.is_live());
+    if !is_made {
         store.check_refund_amount(receipt, amount)?;
     }
     let payee = match terms.payee {
@@ -57,7 +93,7 @@ pub(super) fn plan_refund(store: &Store, terms: RefundTerms) -> Result<Refund> {
             let request =
                 (store.read_return_request(&sale)?).ok_or(WalletError::NoReturnAddress)?;
             let time = store.read_cursor()?.block_time();
-            if !is_repeated && time.is_after(None, request.ledger_expiry_ms) {
+            if !is_made && time.is_after(None, request.ledger_expiry_ms) {
                 let day_count = RETURN_DAY_COUNT;
                 return Err(WalletError::ReturnAddressExpired { day_count });
             }
@@ -67,6 +103,7 @@ pub(super) fn plan_refund(store: &Store, terms: RefundTerms) -> Result<Refund> {
     let default_memo = || (format!("Refund of {receipt}").parse()).expect("the text fits a memo");
     let transfer = Transfer {
         id,
+        id_origin,
         payee,
         amount: TransferAmount::Exact(amount),
         memo: terms.memo.unwrap_or_else(default_memo),
@@ -74,6 +111,7 @@ pub(super) fn plan_refund(store: &Store, terms: RefundTerms) -> Result<Refund> {
     Ok(Refund {
         receipt,
         transfer,
-        is_repeated,
+        is_made,
+        equal_count: equal_refunds.len(),
     })
 }

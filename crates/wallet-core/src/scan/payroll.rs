@@ -13,8 +13,8 @@ use crate::{
     error::Result,
     payment::{FIRST_WAGE_PART_INDEX, OPENING_PART_INDEX, find_next_part_index},
     plan::{
-        DueRequest, Job, Operation, PaymentRequest, PayrollWork, RoundOptions, Step, check_lag,
-        generate_payment_id, plan_request, selection::get_max_input_count,
+        DueRequest, Job, Operation, PaymentIdOrigin, PaymentRequest, PayrollWork, RoundOptions,
+        Step, check_lag, generate_payment_id, plan_request, selection::get_max_input_count,
     },
     revision::{PayrollRecord, Revision, RevisionKind},
     status::PaymentStatus,
@@ -323,6 +323,7 @@ impl Layout {
         }
         let request = PaymentRequest {
             id: self.id.clone(),
+            id_origin: PaymentIdOrigin::Chosen,
             operation: Operation::Private(match outputs {
                 [invoice] if invoice.is_invoice => outputs.to_vec(),
                 _ => pad_to_payout(store, outputs.to_vec()),

@@ -10,7 +10,7 @@ use shardnote_protocol::{amount::Amount, genesis::BlockTime};
 
 use super::{
     Payer, PaymentOptions, ProvenTransaction, Quote, Transfer,
-    guard::check_interrupted_payments,
+    guard::check_before_sync,
     prepare_transfer,
     transfer::{quote_stored_notes, quote_transfer},
 };
@@ -64,19 +64,14 @@ pub(crate) async fn review_transfer(
     options: &PaymentOptions,
 ) -> Result<PaymentReview> {
     let (request, amount) = prepare_transfer(payer, transfer, options).await?;
-    if options.is_id_implicit {
-        let request = request.clone();
-        let check =
-            (payer.context).write_store(move |store| check_interrupted_payments(store, &request));
-        check.await?;
-    }
+    check_before_sync(payer, &request, options).await?;
     let anchored_at = payer.context.clock.monotonic_time();
     payer.refresh_attempts(&request, options).await?;
     request.check_shards(&payer.context.account)?;
-    let (id, operation) = (&request.id, Some(&request.operation));
+    let (id, due) = (&request.id, Some(&request));
     let pending_ids = (payer.context).read_store(|store| store.list_pending_transaction_ids());
     let stored_quote = match pending_ids.await?.is_empty() {
-        true => Some(quote_stored_notes(payer, id, operation, amount).await),
+        true => Some(quote_stored_notes(payer, id, due, amount).await),
         false => None,
     };
     let quote = match stored_quote {
@@ -86,7 +81,7 @@ pub(crate) async fn review_transfer(
         | Some(
             Ok(_)
             | Err(WalletError::InsufficientPrivateFunds { .. } | WalletError::RequestExpired { .. }),
-        ) => quote_transfer(payer, id, operation, amount, options).await?,
+        ) => quote_transfer(payer, id, due, amount, options).await?,
         Some(Err(error)) => return Err(error),
     };
     Ok(PaymentReview {

@@ -2,10 +2,11 @@
 
 use shardnote_protocol::text::PaymentId;
 
+use super::{Payer, PaymentOptions};
 use crate::{
     error::{Result, WalletError},
     payment::is_derived_id,
-    plan::PaymentRequest,
+    plan::{PaymentIdOrigin, PaymentRequest},
     store::Store,
 };
 
@@ -15,6 +16,9 @@ const GUARD_WINDOW_MS: u64 = 24 * 60 * 60 * 1000;
 /// Fails if the history has a recent live payment that equals `request`, has a generated id, and
 /// whose result no call of this directory has shown or is about to show. It needs a write transaction.
 pub(super) fn check_interrupted_payments(store: &Store, request: &PaymentRequest) -> Result<()> {
+    if request.id_origin != PaymentIdOrigin::Implicit {
+        return Ok(());
+    }
     let now_ms = store.read_cursor()?.timestamp_ms();
     for payment in store.list_single_payments(request.operation.find_address())? {
         if !payment.status.is_live()
@@ -35,6 +39,30 @@ pub(super) fn check_interrupted_payments(store: &Store, request: &PaymentRequest
         }
     }
     Ok(())
+}
+
+/// Like [`check_interrupted_payments`], before the call has read a block. The stored time and statuses
+/// can be days old, so they refuse `request` only if no gateway answers.
+pub(super) async fn check_before_sync(
+    payer: &Payer,
+    request: &PaymentRequest,
+    options: &PaymentOptions,
+) -> Result<()> {
+    if request.id_origin != PaymentIdOrigin::Implicit {
+        return Ok(());
+    }
+    let check_history = || {
+        let request = request.clone();
+        (payer.context).write_store(move |store| check_interrupted_payments(store, &request))
+    };
+    match check_history().await {
+        Err(WalletError::InterruptedPayment { .. }) => {}
+        result => return result,
+    }
+    match (payer.await_backend(payer.backend.prepare_spend(), options)).await {
+        Err(error) if !error.is_gateway_failure() => Err(error),
+        _ => check_history().await,
+    }
 }
 
 /// Records that the user has the result of `id`. An id that is unpaid here stays unshown, because

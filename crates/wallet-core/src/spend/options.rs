@@ -41,7 +41,7 @@ pub enum PaymentEvent {
     /// The payment waits while this chain is behind. It is reported again after each poll.
     Delayed(ChainLag),
     Proving,
-    /// The payment is about to be stored under this id. See [`PaymentOptions::is_id_implicit`].
+    /// The payment is about to be stored under this id. See [`crate::PaymentIdOrigin::Implicit`].
     IdAssigned(PaymentId),
     Proved,
     /// The transaction is stored, and its first submission starts.
@@ -72,9 +72,8 @@ pub struct PaymentOptions {
     pub repay_refunded: bool,
     /// A payroll's file replaces this revision, if that is the newest one (rule LOCK-6).
     pub amends_revision: Option<u32>,
-    /// The front end has selected the id, so the user may repeat the command without it. The call
-    /// reports [`PaymentEvent::IdAssigned`], and rule GUARD-1 can refuse it.
-    pub is_id_implicit: bool,
+    /// A payment that is pending or saved at the timeout of its wait is a result, not an error.
+    pub accepts_wait_timeout: bool,
     /// Limits each wait, for funds and for the target. By default it outlasts the anchor window,
     /// so that a transaction that is never saved is reported as failed. If it is set, it also limits
     /// the time of a payroll's plan and run together.

@@ -6,12 +6,12 @@ use std::{
 };
 
 use futures::future::{Either, select};
-use shardnote_protocol::text::PaymentId;
+use shardnote_protocol::{field::FieldElement, text::PaymentId};
 
 use super::{
     ConfirmedPayment, ConflictCounter, Payer, PaymentEvent, PaymentOptions, ProvenTransaction,
     clear::{find_unverified_transfer, verify_interrupted_transfers, verify_transfers},
-    guard::{check_interrupted_payments, record_shown_result},
+    guard::{check_before_sync, record_shown_result},
     transfer::prove_with_current_amount,
     wait::{has_conflict, wait_for_payment_since, wait_until_saved_since},
 };
@@ -20,7 +20,7 @@ use crate::{
     intent::IntentState,
     legacy::payment_ids::find_last_transfer,
     payment::Payment,
-    plan::{PaymentRequest, check_parts},
+    plan::{PaymentIdOrigin, PaymentRequest, check_parts},
     receipt::ReceiptNumber,
     status::{Outcome, PaymentKind, PaymentState, PaymentStatus},
     storage::Lease,
@@ -35,6 +35,9 @@ pub struct PaymentOutcome {
     /// `None` unless the payment has one private payee, and is saved or settled.
     pub receipt: Option<ReceiptNumber>,
     pub finality: Finality,
+    /// Whether another call, of any copy, has built the live transaction that pays the one private
+    /// payee, so that this call has paid nothing. It is false for every other payment.
+    pub is_repeated: bool,
 }
 
 /// The ids of this process's calls in progress, each as often as it has calls.
@@ -98,6 +101,10 @@ struct CallState<'a> {
     active_payments: Vec<ActivePayment<'a>>,
     /// Set while a transaction of this call may be stored.
     stored_id: Option<PaymentId>,
+    /// The last id that the call has reported with [`PaymentEvent::IdAssigned`].
+    reported_id: Option<PaymentId>,
+    /// The outputs of all transactions that the call has built.
+    commitments: Vec<FieldElement>,
 }
 
 /// `deliver` gets the result, and tells whether the user has it.
@@ -114,12 +121,28 @@ pub(crate) async fn pay(
         Either::Left(_) => Err(WalletError::Interrupted),
         Either::Right((result, _)) => result,
     };
-    let outcome = match result {
+    let result = match result {
+        Err(WalletError::WaitTimeout { id, status, .. }) if options.accepts_wait_timeout => {
+            Ok((id, status))
+        }
+        result => result,
+    };
+    let outcome = async {
+        let (id, status) = result?;
+        read_outcome(payer, id, status, &state.commitments).await
+    };
+    let outcome = match outcome.await {
         Ok(outcome) => outcome,
         Err(cause) => {
             let may_be_stored = state.stored_id.is_some();
             let id = state.stored_id.unwrap_or_else(|| request.id.clone());
-            return Err(add_payment_state(payer, id, may_be_stored, cause).await);
+            let error = add_payment_state(payer, id, may_be_stored, cause).await;
+            return Err(match state.reported_id {
+                Some(id) if error.cited_payment().is_none() => {
+                    add_reported_id(payer, id, error).await
+                }
+                _ => error,
+            });
         }
     };
     if deliver(&outcome) {
@@ -129,6 +152,38 @@ pub(crate) async fn pay(
         completion.await.ok();
     }
     Ok(outcome)
+}
+
+async fn read_outcome(
+    payer: &Payer,
+    id: PaymentId,
+    status: PaymentStatus,
+    own_commitments: &[FieldElement],
+) -> Result<PaymentOutcome> {
+    let height = payer.context.read_sync_state().await?.height;
+    let parts = payer.context.list_parts(&id).await?;
+    let only_part = parts.first().filter(|_| parts.len() == 1);
+    let output = only_part.and_then(|part| part.output);
+    Ok(PaymentOutcome {
+        id,
+        status,
+        receipt: only_part.and_then(Payment::receipt),
+        finality: Finality::for_payment(height, &parts, status == PaymentStatus::Settled),
+        is_repeated: status.is_live()
+            && output.is_some_and(|(commitment, _)| !own_commitments.contains(&commitment)),
+    })
+}
+
+/// Wraps the error of a call that has paid nothing with the state of `id`, which its user has seen.
+async fn add_reported_id(payer: &Payer, id: PaymentId, cause: WalletError) -> WalletError {
+    let owned_id = id.clone();
+    let state = (payer.context).read_store(move |store| read_single_state(store, &owned_id, false));
+    let status = match state.await {
+        Ok(state) => state.unwrap_or(PaymentState::Stored(PaymentStatus::Failed)),
+        Err(_) => PaymentState::Unknown,
+    };
+    let cause = Box::new(cause);
+    WalletError::PaymentRefused { id, status, cause }
 }
 
 /// Wraps `cause` with the state of `id`, unless the payment is known not to be made.
@@ -171,13 +226,14 @@ pub(crate) async fn add_payment_state(
     }
 }
 
+/// Returns the id under which the history lists the payment, and its status.
 async fn make_payment<'a>(
     payer: &'a Payer,
     request: &PaymentRequest,
     mut early_proof: Option<ProvenTransaction>,
     options: &PaymentOptions,
     call: &mut CallState<'a>,
-) -> Result<PaymentOutcome> {
+) -> Result<(PaymentId, PaymentStatus)> {
     let mut request = begin_call(payer, request, options, call).await?;
     let mut conflicts = ConflictCounter::default();
     loop {
@@ -195,9 +251,12 @@ async fn make_payment<'a>(
             if id != request.id {
                 call.active_payments.push(payer.begin_payment(&id).await?);
             }
-            if options.is_id_implicit {
+            if request.id_origin == PaymentIdOrigin::Implicit {
                 options.report_event(PaymentEvent::IdAssigned(id.clone()));
+                call.reported_id = Some(id.clone());
             }
+            let outputs = proven.transaction.effects.outputs.iter();
+            (call.commitments).extend(outputs.map(|output| output.compact.commitment));
             call.stored_id = Some(id.clone());
             match payer.submit_transaction(proven, options).await {
                 Err(WalletError::ReservationLost) => {
@@ -219,18 +278,7 @@ async fn make_payment<'a>(
             || request.operation.is_clear_transfer()
             || !has_conflict(payer, &id).await?
         {
-            let height = payer.context.read_sync_state().await?.height;
-            let parts = payer.context.list_parts(&id).await?;
-            let finality = Finality::for_payment(height, &parts, status == PaymentStatus::Settled);
-            return Ok(PaymentOutcome {
-                id,
-                status,
-                receipt: match &parts[..] {
-                    [part] => part.receipt(),
-                    _ => None,
-                },
-                finality,
-            });
+            return Ok((id, status));
         }
         conflicts.record_round(false)?;
     }
@@ -246,14 +294,11 @@ async fn begin_call<'a>(
     call.active_payments
         .push(payer.begin_payment(&request.id).await?);
     let (context, mut request) = (&payer.context, request.clone());
-    if options.is_id_implicit {
-        if request.operation.is_clear_transfer() {
-            verify_interrupted_transfers(payer, options).await?;
-        }
-        // The planner checks again after the sync. This check also refuses without a gateway.
-        let request = request.clone();
-        (context.write_store(move |store| check_interrupted_payments(store, &request))).await?;
+    if request.id_origin == PaymentIdOrigin::Implicit && request.operation.is_clear_transfer() {
+        verify_interrupted_transfers(payer, options).await?;
     }
+    // The planner checks again after the sync. This check also refuses without a gateway.
+    check_before_sync(payer, &request, options).await?;
     if request.operation.is_clear_transfer() {
         let id = request.id.clone();
         request.id = (context.read_store(move |store| find_last_transfer(store, &id))).await?;

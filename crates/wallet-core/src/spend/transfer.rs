@@ -16,8 +16,8 @@ use crate::{
     legacy::payment_ids::find_invoice_payment_id,
     order_tag::derive_invoice_payment_id,
     plan::{
-        Operation, PaymentRequest, check_invoice, check_parts, generate_payment_id,
-        plan_payment_output,
+        Operation, PaymentIdOrigin, PaymentRequest, check_invoice, check_parts,
+        generate_payment_id, plan_payment_output,
         selection::{compute_max_total, count_required_sweeps},
     },
     receipt::ReceiptNumber,
@@ -40,6 +40,7 @@ pub enum TransferAmount {
 pub struct Transfer {
     /// The idempotency key. See [`crate::Wallet::select_payment_id`].
     pub id: PaymentId,
+    pub id_origin: PaymentIdOrigin,
     pub payee: PaymentUri,
     pub amount: TransferAmount,
     /// Unless it is empty, it replaces the memo of the request.
@@ -68,6 +69,7 @@ pub(crate) async fn prepare_transfer(
     payer.context.account.check_not_till()?;
     let Transfer {
         id,
+        id_origin,
         payee,
         amount,
         memo,
@@ -86,6 +88,7 @@ pub(crate) async fn prepare_transfer(
         !options.omits_return_address && ReceiptNumber::from_refund_id(&id).is_none();
     let request = PaymentRequest {
         id: id.clone(),
+        id_origin,
         operation: Operation::Private(vec![output.clone()]),
     };
     request.validate(&payer.context.account)?;
@@ -96,29 +99,18 @@ pub(crate) async fn prepare_transfer(
             result => result?,
         }
     }
-    let is_id_implicit = options.is_id_implicit;
+    let stored_request = request.clone();
     payer
         .context
         .write_store(move |store| {
             check_invoice(store, &output, &id)?;
             if store.read_intent_state(&id, 0)?.is_due() {
-                match is_id_implicit {
-                    true => store.check_id_ownership(&id)?,
-                    false => store.check_chosen_id(&id)?,
+                store.check_payable_id(&id, id_origin)?;
+                if is_amount_fixed || payee.amount.is_some() {
+                    store.update_intent(&id, |intent| intent.whole_balance = None)?;
                 }
             }
-            if (is_amount_fixed || payee.amount.is_some())
-                && store.read_intent_state(&id, 0)?.is_due()
-            {
-                store.update_intent(&id, |intent| intent.whole_balance = None)?;
-            }
-            // After a refund, the whole balance is one fee less than before.
-            match store.read_part(&id, 0)? {
-                Some(attempt) if is_amount_fixed && attempt.amount != amount => {
-                    Err(WalletError::PaymentIdReused { part_index: 0 })
-                }
-                _ => Ok(()),
-            }
+            check_parts(store, stored_request)
         })
         .await?;
     Ok((request, Amount(amount)))
@@ -165,26 +157,23 @@ fn get_max_input_count(payer: &Payer, id: &PaymentId, operation: Option<&Operati
 pub(crate) async fn quote_transfer(
     payer: &Payer,
     id: &PaymentId,
-    operation: Option<&Operation>,
+    request: Option<&PaymentRequest>,
     amount: Amount,
     options: &PaymentOptions,
 ) -> Result<Quote> {
     finish_pending_transactions(payer, options).await?;
-    quote_stored_notes(payer, id, operation, amount).await
+    quote_stored_notes(payer, id, request, amount).await
 }
 
 /// Like [`quote_transfer`], without a request.
 pub(super) async fn quote_stored_notes(
     payer: &Payer,
     id: &PaymentId,
-    operation: Option<&Operation>,
+    request: Option<&PaymentRequest>,
     amount: Amount,
 ) -> Result<Quote> {
-    if let Some(operation) = operation.cloned() {
-        let request = PaymentRequest {
-            id: id.clone(),
-            operation,
-        };
+    let operation = request.map(|request| &request.operation);
+    if let Some(request) = request.cloned() {
         let check = payer
             .context
             .read_store(|store| check_parts(store, request));

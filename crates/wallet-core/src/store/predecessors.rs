@@ -13,6 +13,7 @@ use super::{MoveState, Store, sql::Blob};
 use crate::{
     account::Account,
     error::{Result, WalletError},
+    plan::PaymentIdOrigin,
 };
 
 const FORWARDING_MEMO_PREFIX: &str = "From your old wallet ";
@@ -108,6 +109,14 @@ impl Store<'_> {
         match MoveState::from_payment_id(self.account, id) {
             Some(_) => Ok(()),
             None => self.check_inheritance_complete(),
+        }
+    }
+
+    /// Applies the checks of rules MOVE-3 to MOVE-5 that hold for an id of `origin`.
+    pub(crate) fn check_payable_id(&self, id: &PaymentId, origin: PaymentIdOrigin) -> Result<()> {
+        match origin {
+            PaymentIdOrigin::Chosen => self.check_chosen_id(id),
+            PaymentIdOrigin::Generated | PaymentIdOrigin::Implicit => self.check_id_ownership(id),
         }
     }
 

@@ -24,8 +24,8 @@ use shardnote_protocol::{
     text::Memo,
 };
 use shardnote_wallet::{
-    KeyDerivation, Operation, PaymentEvent, PaymentOptions, PaymentRequest, PaymentStatus,
-    ProvingKeyCache, Wage, WaitTarget, Wallet, WalletOptions, WalletSetup,
+    KeyDerivation, Operation, PaymentEvent, PaymentIdOrigin, PaymentOptions, PaymentRequest,
+    PaymentStatus, ProvingKeyCache, Wage, WaitTarget, Wallet, WalletOptions, WalletSetup,
 };
 use tempfile::TempDir;
 
@@ -228,6 +228,7 @@ impl Harness {
 pub fn build_request(id: &str, address: Address, amount: u64) -> PaymentRequest {
     PaymentRequest {
         id: id.parse().unwrap(),
+        id_origin: PaymentIdOrigin::Chosen,
         operation: Operation::from_payee(address, amount, Memo::default()),
     }
 }
@@ -245,6 +246,7 @@ pub fn build_payout(
     });
     PaymentRequest {
         id: id.parse().unwrap(),
+        id_origin: PaymentIdOrigin::Chosen,
         operation: Operation::Private(outputs.collect()),
     }
 }

@@ -5,7 +5,8 @@ use std::time::Duration;
 use shardnote_ledger::BlockBuilder;
 use shardnote_protocol::{chain::ChainId, header::BlockContext, text::Memo};
 use shardnote_wallet::{
-    PaymentOptions, PaymentState, PaymentStatus, Transfer, TransferAmount, WalletError,
+    PaymentIdOrigin, PaymentOptions, PaymentState, PaymentStatus, Transfer, TransferAmount,
+    WalletError,
 };
 use shardnote_wallet_core::platform::Clock;
 
@@ -92,6 +93,7 @@ async fn refunded_payment_of_whole_balance_is_repeated() {
     let send_amount = async |amount| {
         let transfer = Transfer {
             id: "all".parse().unwrap(),
+            id_origin: PaymentIdOrigin::Chosen,
             payee: payee.address().into(),
             amount,
             memo: Memo::default(),

@@ -7,7 +7,8 @@ use shardnote_protocol::{
     keys::{Mnemonic, SpendingKey},
 };
 use shardnote_wallet::{
-    Operation, Payee, PaymentEvent, PaymentOptions, PaymentRequest, PaymentStatus, WalletError,
+    Operation, Payee, PaymentEvent, PaymentIdOrigin, PaymentOptions, PaymentRequest, PaymentStatus,
+    WalletError,
 };
 
 use crate::harness::*;
@@ -248,6 +249,7 @@ async fn each_part_of_an_id_is_paid_once() {
         build_request("payroll", payee.generate_address(), 10),
         PaymentRequest {
             id: "payroll".parse().unwrap(),
+            id_origin: PaymentIdOrigin::Chosen,
             operation: Operation::Shield { amount: 10 },
         },
     ] {

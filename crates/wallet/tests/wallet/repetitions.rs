@@ -16,8 +16,8 @@ use shardnote_protocol::{
     transaction::Transaction,
 };
 use shardnote_wallet::{
-    Operation, Outcome, PaymentEvent, PaymentOptions, PaymentRequest, PaymentStatus, RequestTerms,
-    Transfer, TransferAmount, Wallet, WalletError,
+    Operation, Outcome, PaymentEvent, PaymentIdOrigin, PaymentOptions, PaymentRequest,
+    PaymentStatus, RequestTerms, Transfer, TransferAmount, Wallet, WalletError,
 };
 
 use shardnote_wallet_core::{payment::derive_payment_id, store::sql::Blob};
@@ -54,6 +54,7 @@ async fn issue_invoice(shop: &Wallet, terms: RequestTerms) -> PaymentUri {
 fn build_invoice_payment(id: &str, invoice: &PaymentUri) -> PaymentRequest {
     PaymentRequest {
         id: id.parse().unwrap(),
+        id_origin: PaymentIdOrigin::Chosen,
         operation: Operation::Private(vec![invoice.plan_output(invoice.amount.unwrap())]),
     }
 }
@@ -240,6 +241,7 @@ async fn paid_id_with_other_memo_is_refused() {
     let founder = harness.create_founder(1000).await;
     let build_payment = |memo: &str| PaymentRequest {
         id: "rent".parse().unwrap(),
+        id_origin: PaymentIdOrigin::Chosen,
         operation: Operation::from_payee(founder.address(), 5, memo.parse().unwrap()),
     };
     pay_and_settle(&founder, &build_payment("January")).await;
@@ -285,6 +287,7 @@ async fn lookup_of_interrupted_equal_clear_transfer_is_not_paid() {
     let outcome = first.run_to_end(&harness, first.wallet.pay(&request, &options));
     let request = PaymentRequest {
         id: outcome.await.unwrap().id,
+        id_origin: PaymentIdOrigin::Chosen,
         ..request.clone()
     };
     let calls = async {
@@ -368,6 +371,7 @@ async fn whole_balance_is_computed_again_after_a_concurrent_payment() {
     let prepare_transfer = async |amount| {
         let transfer = Transfer {
             id: "takings".parse().unwrap(),
+            id_origin: PaymentIdOrigin::Chosen,
             payee: payee.address().into(),
             amount,
             memo: Memo::default(),
@@ -407,6 +411,7 @@ async fn paid_id_is_refused_for_whole_balance() {
     let send_all = async |wallet: &Wallet, id: &str| {
         let transfer = Transfer {
             id: id.parse().unwrap(),
+            id_origin: PaymentIdOrigin::Chosen,
             payee: payee.address().into(),
             amount: TransferAmount::All,
             memo: Memo::default(),
@@ -486,6 +491,7 @@ async fn clear_transfer_with_the_id_of_a_payroll_is_refused() {
     let payout = build_payout("january", &founder.address(), 1, 1..3);
     let request = PaymentRequest {
         id: payout.id.clone(),
+        id_origin: PaymentIdOrigin::Chosen,
         ..build_clear_transfer(&founder, 5)
     };
     let calls = async {

@@ -10,8 +10,8 @@ use shardnote_protocol::{
     text::Memo,
 };
 use shardnote_wallet::{
-    HistoryQuery, Operation, PaymentOptions, PaymentRequest, RequestStatus, RequestTerms, Transfer,
-    TransferAmount, Wallet, WalletError,
+    HistoryQuery, Operation, PaymentIdOrigin, PaymentOptions, PaymentRequest, RequestStatus,
+    RequestTerms, Transfer, TransferAmount, Wallet, WalletError,
 };
 use shardnote_wallet_core::Wage;
 
@@ -28,6 +28,7 @@ async fn prepare_transfer(
             Some(id) => id.parse().unwrap(),
             None => payer.select_payment_id(payee).await?,
         },
+        id_origin: PaymentIdOrigin::Chosen,
         payee: payee.clone(),
         amount,
         memo: Memo::default(),

@@ -6,7 +6,7 @@ use shardnote_protocol::{
     amount::Amount,
     request::{PaymentUri, RequestKind},
 };
-use shardnote_wallet_core::{Operation, Outcome, PaymentRequest, RequestTerms};
+use shardnote_wallet_core::{Operation, Outcome, PaymentIdOrigin, PaymentRequest, RequestTerms};
 
 use super::{Model, holdings::Question};
 use crate::harness::Device;
@@ -68,6 +68,7 @@ impl Model {
                         .parse()
                         .unwrap(),
                 },
+                id_origin: PaymentIdOrigin::Chosen,
                 operation: Operation::Private(vec![invoice.plan_output(order.amount)]),
             };
             process.pay(&request, &options).await

@@ -2,7 +2,7 @@
 
 use std::cell::Cell;
 
-use shardnote_wallet_core::{Operation, Outcome, PaymentRequest};
+use shardnote_wallet_core::{Operation, Outcome, PaymentIdOrigin, PaymentRequest};
 
 use super::{Model, holdings::Question};
 use crate::harness::{Device, HOME_SHARD, REMOTE_SHARD};
@@ -25,6 +25,7 @@ impl Model {
         self.purchases.push(Purchase {
             request: PaymentRequest {
                 id: format!("purchase-{amount}").parse().unwrap(),
+                id_origin: PaymentIdOrigin::Chosen,
                 operation: Operation::Private(vec![output]),
             },
             amount,

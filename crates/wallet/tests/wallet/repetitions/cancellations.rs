@@ -5,7 +5,9 @@ use shardnote_protocol::{
     text::{Memo, PaymentId},
     transaction::Transaction,
 };
-use shardnote_wallet::{Operation, PaymentRequest, PaymentState, PaymentStatus, WalletError};
+use shardnote_wallet::{
+    Operation, PaymentIdOrigin, PaymentRequest, PaymentState, PaymentStatus, WalletError,
+};
 use shardnote_wallet_core::{Wallet, payment::derive_payment_id};
 
 use super::{
@@ -56,6 +58,7 @@ async fn cancellation_invalidates_the_pending_payment_of_another_copy() {
     let default_id = shop.select_payment_id(&invoice).await.unwrap().to_string();
     let build_named_request = |id: &str, operation| PaymentRequest {
         id: id.parse().unwrap(),
+        id_origin: PaymentIdOrigin::Chosen,
         operation,
     };
     let requests = [

@@ -7,8 +7,8 @@ use shardnote_protocol::{
     text::Memo,
 };
 use shardnote_wallet::{
-    HistoryQuery, Operation, Outcome, PaymentOptions, PaymentRequest, PaymentStatus, RequestTerms,
-    Transfer, TransferAmount, Wage, WalletError,
+    HistoryQuery, Operation, Outcome, PaymentIdOrigin, PaymentOptions, PaymentRequest,
+    PaymentStatus, RequestTerms, Transfer, TransferAmount, Wage, WalletError,
 };
 use shardnote_wallet_core::{Wallet, payment::derive_payment_id};
 
@@ -72,6 +72,7 @@ impl Market {
 async fn prepare_payment(wallet: &Wallet, invoice: &PaymentUri) -> PaymentRequest {
     let transfer = Transfer {
         id: wallet.select_payment_id(invoice).await.unwrap(),
+        id_origin: PaymentIdOrigin::Generated,
         payee: invoice.clone(),
         amount: TransferAmount::Requested,
         memo: Memo::default(),

@@ -3,7 +3,7 @@
 
 use shardnote_protocol::{header::BlockVersion, pruning::PRUNING_AGE_EPOCHS, text::Memo};
 use shardnote_wallet::{
-    Operation, Outcome, PaymentOptions, PaymentRequest, PaymentStatus, Transfer, TransferAmount,
+    Operation, Outcome, PaymentIdOrigin, PaymentRequest, PaymentStatus, Transfer, TransferAmount,
     generate_payment_id,
 };
 use shardnote_wallet_core::payment::derive_payment_id;
@@ -15,11 +15,13 @@ use crate::{harness::*, simulated_host::Device};
 
 const DAY_MS: u64 = 24 * 60 * 60 * 1000;
 
-fn build_implicit_options() -> PaymentOptions {
-    PaymentOptions {
-        is_id_implicit: true,
-        ..build_saved_options()
-    }
+fn build_implicit_request(operation: Operation) -> PaymentRequest {
+    PaymentRequest::from_command(None, operation)
+}
+
+/// Returns the repetition of `request` by a user who passes its id.
+fn choose_id(request: &PaymentRequest) -> PaymentRequest {
+    PaymentRequest::from_command(Some(request.id.clone()), request.operation.clone())
 }
 
 #[tokio::test]
@@ -29,7 +31,7 @@ async fn killed_payment_without_id_is_refused_on_another_copy() {
     let (payee, _) = harness.create_wallet("payee", 0).await;
     let first = Device::restore(&harness, "first").await;
     let second = Device::restore(&harness, "second").await;
-    let (options, id_options) = (build_implicit_options(), build_saved_options());
+    let options = build_saved_options();
     for (amount, is_overlapping) in [(5, false), (6, true)] {
         let operations = [
             Operation::from_payee(payee.address(), amount, Memo::default()),
@@ -40,7 +42,7 @@ async fn killed_payment_without_id_is_refused_on_another_copy() {
         let transfer = (!is_overlapping).then(|| build_clear_transfer(&payee, amount).operation);
         for operation in operations.into_iter().chain(transfer) {
             let [mut request, repetition] =
-                [(); 2].map(|()| PaymentRequest::new(operation.clone()));
+                [(); 2].map(|()| build_implicit_request(operation.clone()));
             first.update_gateway(&harness);
             let killed_call = Box::pin(first.wallet.pay(&request, &options));
             let transactions = poll_until_submitted(&first, killed_call).await;
@@ -57,7 +59,11 @@ async fn killed_payment_without_id_is_refused_on_another_copy() {
                 assert_eq!(error.code(), "interrupted_payment");
                 // Once its result is delivered, a deliberate second payment works.
                 request.id = error.unfinished_payment().unwrap().0.clone();
-                let outcome = second.wallet.pay(&request, &id_options).await.unwrap();
+                let outcome = second
+                    .wallet
+                    .pay(&choose_id(&request), &options)
+                    .await
+                    .unwrap();
                 assert_eq!(outcome.id, request.id);
                 let outcome = second.wallet.pay(&repetition, &options).await.unwrap();
                 assert!(outcome.id != request.id && outcome.status.is_live());
@@ -71,11 +77,11 @@ async fn killed_payment_without_id_is_refused_on_another_copy() {
 #[tokio::test]
 async fn payment_with_a_chosen_id_or_of_an_earlier_day_refuses_no_equal_one() {
     let harness = Harness::start().await;
-    let (founder, options) = (harness.create_founder(1000).await, build_implicit_options());
+    let (founder, options) = (harness.create_founder(1000).await, build_saved_options());
     let (payee, _) = harness.create_wallet("payee", 0).await;
     let copy = Device::restore(&harness, "copy").await;
     let named_request = build_request("rent", payee.address(), 5);
-    let requests = [(); 3].map(|()| PaymentRequest::new(named_request.operation.clone()));
+    let requests = [(); 3].map(|()| build_implicit_request(named_request.operation.clone()));
     founder.pay(&requests[0], &options).await.unwrap();
     harness.lock_chains().ledger.now_ms += DAY_MS;
     harness.lock_chains().advance_epochs(2);
@@ -124,21 +130,21 @@ async fn payment_is_refused_until_the_wallet_has_a_block_of_a_new_version() {
 #[tokio::test]
 async fn equal_payment_during_a_pending_one_of_another_copy_is_a_second_payment() {
     let harness = Harness::start().await;
-    let (founder, options) = (harness.create_founder(1000).await, build_implicit_options());
+    let (founder, options) = (harness.create_founder(1000).await, build_saved_options());
     let (payee, _) = harness.create_wallet("payee", 0).await;
     let copy = Device::restore(&harness, "copy").await;
     let operation = Operation::from_payee(payee.address(), 5, Memo::default());
-    let requests = [(); 2].map(|()| PaymentRequest::new(operation.clone()));
+    let requests = [(); 2].map(|()| build_implicit_request(operation.clone()));
     let killed_call = Box::pin(copy.wallet.pay(&requests[0], &options));
     let transactions = poll_until_submitted(&copy, killed_call).await;
-    let shield = PaymentRequest::new(Operation::Shield { amount: 5 + FEE });
+    let shield = build_implicit_request(Operation::Shield { amount: 5 + FEE });
     founder.pay(&shield, &options).await.unwrap();
     founder.pay(&requests[1], &options).await.unwrap();
     harness.lock_chains().mempool.extend(transactions);
     harness.lock_chains().save_mempool();
     for request in &requests {
-        let id_options = build_saved_options();
-        let repetition = copy.wallet.pay(request, &id_options);
+        let request = choose_id(request);
+        let repetition = copy.wallet.pay(&request, &options);
         let outcome = copy.run_to_end(&harness, repetition).await;
         assert_eq!(outcome.unwrap().id, request.id);
     }
@@ -149,10 +155,10 @@ async fn equal_payment_during_a_pending_one_of_another_copy_is_a_second_payment(
 #[tokio::test]
 async fn any_unshown_equal_payment_refuses_a_new_one() {
     let harness = Harness::start().await;
-    let (founder, options) = (harness.create_founder(1000).await, build_implicit_options());
+    let (founder, options) = (harness.create_founder(1000).await, build_saved_options());
     let copy = (harness.restore_wallet("copy", 0, &harness.founder_mnemonic)).await;
     let operation = Operation::Unshield { amount: 5 };
-    let requests = [(); 3].map(|()| PaymentRequest::new(operation.clone()));
+    let requests = [(); 3].map(|()| build_implicit_request(operation.clone()));
     for request in &requests[..2] {
         founder.pay(request, &options).await.unwrap();
     }
@@ -160,7 +166,7 @@ async fn any_unshown_equal_payment_refuses_a_new_one() {
         let error = copy.pay(&requests[2], &options).await.unwrap_err();
         assert_eq!(error.code(), "interrupted_payment");
         assert_eq!(error.unfinished_payment().unwrap().0, &request.id);
-        copy.pay(request, &build_saved_options()).await.unwrap();
+        copy.pay(&choose_id(request), &options).await.unwrap();
     }
     copy.pay(&requests[2], &options).await.unwrap();
     assert_eq!(fetch_private_balance(&copy).await, 1000 - 3 * (5 + FEE));
@@ -173,8 +179,8 @@ async fn concurrent_equal_payments_of_one_directory_all_pay() {
     let (payee, _) = harness.create_wallet("payee", 0).await;
     let copy = Device::restore(&harness, "copy").await;
     let operation = Operation::from_payee(payee.address(), 5, Memo::default());
-    let requests = [(); 3].map(|()| PaymentRequest::new(operation.clone()));
-    let options = build_implicit_options();
+    let requests = [(); 3].map(|()| build_implicit_request(operation.clone()));
+    let options = build_saved_options();
     let calls = (requests.iter()).map(|request| copy.wallet.pay(request, &options));
     let calls = futures::future::try_join_all(calls);
     copy.run_to_end(&harness, calls).await.unwrap();
@@ -187,9 +193,11 @@ async fn generated_id_continues_a_payment_of_the_whole_balance() {
     harness.create_founder(1000).await;
     let (payee, _) = harness.create_wallet("payee", 0).await;
     let copy = Device::restore(&harness, "copy").await;
-    let send_all = async |id, options| {
+    let send_all = async |id, id_origin| {
+        let options = build_saved_options();
         let transfer = Transfer {
             id,
+            id_origin,
             payee: payee.address().into(),
             amount: TransferAmount::All,
             memo: Memo::default(),
@@ -198,12 +206,12 @@ async fn generated_id_continues_a_payment_of_the_whole_balance() {
         copy.wallet.pay(&request, &options).await
     };
     let calls = async {
-        let outcome = send_all(generate_payment_id(), build_implicit_options())
+        let outcome = send_all(generate_payment_id(), PaymentIdOrigin::Implicit)
             .await
             .unwrap();
-        let income = PaymentRequest::new(Operation::Shield { amount: 20 });
+        let income = build_implicit_request(Operation::Shield { amount: 20 });
         (copy.wallet.pay(&income, &build_saved_options()).await).unwrap();
-        let repetition = send_all(outcome.id.clone(), build_saved_options());
+        let repetition = send_all(outcome.id.clone(), PaymentIdOrigin::Chosen);
         let repetition = repetition.await.unwrap();
         assert_eq!(
             (repetition.id, repetition.status),
@@ -222,7 +230,10 @@ async fn interrupt_equal_clear_transfers(harness: &Harness) -> ([Device; 2], Pay
         Device::restore(harness, "first").await,
         Device::restore(harness, "second").await,
     ];
-    let (mut request, options) = (build_clear_transfer(&payee, 5), build_implicit_options());
+    let (mut request, options) = (
+        build_implicit_request(build_clear_transfer(&payee, 5).operation),
+        build_saved_options(),
+    );
     let mut transactions = Vec::new();
     for copy in &copies {
         let killed_call = Box::pin(copy.wallet.pay(&request, &options));
@@ -257,8 +268,8 @@ async fn failed_equal_clear_transfer_refuses_no_repetition() {
         copy.wallet.sync().await.unwrap();
         let (state, _) = copy.wallet.read_payment(&request.id).await.unwrap();
         assert_eq!(state.outcome(), Outcome::Unpaid);
-        let repetition = PaymentRequest::new(request.operation.clone());
-        (copy.wallet.pay(&repetition, &build_implicit_options())).await
+        let repetition = build_implicit_request(request.operation.clone());
+        (copy.wallet.pay(&repetition, &build_saved_options())).await
     };
     let outcome = copy.run_to_end(&harness, calls).await.unwrap();
     assert!(outcome.status == PaymentStatus::Settled && outcome.id != request.id);
@@ -270,8 +281,8 @@ async fn repetition_of_equal_clear_transfers_is_refused_on_one_copy() {
     let harness = Harness::start().await;
     let (copies, request) = interrupt_equal_clear_transfers(&harness).await;
     let (repetition, options) = (
-        PaymentRequest::new(request.operation),
-        build_implicit_options(),
+        build_implicit_request(request.operation),
+        build_saved_options(),
     );
     for (copy, expected_code) in copies.iter().zip([Some("interrupted_payment"), None]) {
         let result = copy.run_to_end(&harness, copy.wallet.pay(&repetition, &options));
@@ -287,7 +298,10 @@ async fn equal_clear_transfer_under_the_same_anchor_fails() {
     let (payee, _) = harness.create_wallet("payee", 0).await;
     let first = Device::restore(&harness, "first").await;
     let second = Device::restore(&harness, "second").await;
-    let (request, options) = (build_clear_transfer(&payee, 5), build_implicit_options());
+    let (request, options) = (
+        build_implicit_request(build_clear_transfer(&payee, 5).operation),
+        build_saved_options(),
+    );
     let killed_call = Box::pin(first.wallet.pay(&request, &options));
     let transactions = poll_until_submitted(&first, killed_call).await;
     let mut repeated_call = Box::pin(second.wallet.pay(&request, &options));
@@ -304,8 +318,8 @@ async fn equal_clear_transfer_under_the_same_anchor_fails() {
 /// Makes a payment of `operation` without an id fail on `device`, and returns its request with that id.
 async fn fail_payment(harness: &Harness, device: &Device, operation: &Operation) -> PaymentRequest {
     let (mut request, options) = (
-        PaymentRequest::new(operation.clone()),
-        build_implicit_options(),
+        build_implicit_request(operation.clone()),
+        build_saved_options(),
     );
     poll_until_submitted(device, Box::pin(device.wallet.pay(&request, &options))).await;
     (harness.lock_chains()).advance_epochs(ANCHOR_WINDOW_EPOCH_COUNT + 2);
@@ -317,7 +331,7 @@ async fn fail_payment(harness: &Harness, device: &Device, operation: &Operation)
     let payment = payments.await.unwrap().pop().unwrap();
     assert_eq!(payment.status, PaymentStatus::Failed);
     request.id = payment.id;
-    request
+    choose_id(&request)
 }
 
 #[tokio::test]
@@ -328,10 +342,8 @@ async fn equal_payment_does_not_take_the_id_of_a_failed_one() {
     let copy = Device::restore(&harness, "copy").await;
     let operation = Operation::from_payee(payee.address(), 5, Memo::default());
     let failed_request = fail_payment(&harness, &copy, &operation).await;
-    for (request, options) in [
-        (PaymentRequest::new(operation), build_implicit_options()),
-        (failed_request, build_saved_options()),
-    ] {
+    let options = build_saved_options();
+    for request in [build_implicit_request(operation), failed_request] {
         let payment = copy.wallet.pay(&request, &options);
         copy.run_to_end(&harness, payment).await.unwrap();
     }
@@ -341,14 +353,14 @@ async fn equal_payment_does_not_take_the_id_of_a_failed_one() {
 #[tokio::test]
 async fn equal_payment_of_another_copy_does_not_take_the_id_of_a_failed_one() {
     let harness = Harness::start().await;
-    let (founder, options) = (harness.create_founder(1000).await, build_implicit_options());
+    let (founder, options) = (harness.create_founder(1000).await, build_saved_options());
     let (payee, _) = harness.create_wallet("payee", 0).await;
     let copy = Device::restore(&harness, "copy").await;
     let operation = Operation::from_payee(payee.address(), 5, Memo::default());
     let failed_request = fail_payment(&harness, &copy, &operation).await;
-    let (request, id_options) = (PaymentRequest::new(operation), build_saved_options());
+    let request = build_implicit_request(operation);
     founder.pay(&request, &options).await.unwrap();
-    let repetition = copy.wallet.pay(&failed_request, &id_options);
+    let repetition = copy.wallet.pay(&failed_request, &options);
     copy.run_to_end(&harness, repetition).await.unwrap();
     let balance = fetch_private_balance(&payee).await;
     assert_eq!(balance, 10, "two purchases were paid once");

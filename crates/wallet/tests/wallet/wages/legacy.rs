@@ -1,7 +1,7 @@
 //! Rule LOCK-12: payrolls that release 0.3.0 or earlier has written to the ledger.
 
 use shardnote_protocol::{builder::PlannedOutput, encryption::OutputRole};
-use shardnote_wallet::{Operation, PaymentRequest, Wage, Wallet};
+use shardnote_wallet::{Operation, PaymentIdOrigin, PaymentRequest, Wage, Wallet};
 
 use super::identity::{ID, fetch_state, restore_employer};
 use crate::{
@@ -22,6 +22,7 @@ async fn save_legacy_payout(employer: &Wallet, wages: &[Wage], wage_count: u32) 
     };
     let request = PaymentRequest {
         id: ID.parse().unwrap(),
+        id_origin: PaymentIdOrigin::Chosen,
         operation: Operation::Private(outputs.chain([change]).collect()),
     };
     pay_and_settle(employer, &request).await;

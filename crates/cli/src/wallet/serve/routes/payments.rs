@@ -4,8 +4,8 @@ use axum::extract::State;
 use serde::Deserialize;
 use shardnote_protocol::{amount::Amount, request::RequestKind, text::PaymentId};
 use shardnote_wallet::{
-    Outcome, PaymentOptions, PaymentRequest, PaymentState, SyncState, Transfer, TransferAmount,
-    Wallet, WalletError,
+    Outcome, PaymentIdOrigin, PaymentOptions, PaymentRequest, PaymentState, SyncState, Transfer,
+    TransferAmount, Wallet, WalletError,
 };
 use utoipa::ToSchema;
 use utoipa_axum::routes;
@@ -115,12 +115,16 @@ async fn create_payment(
     let wallet = &service.wallet;
     let options = PaymentOptions {
         omits_return_address: body.no_return_address,
+        accepts_wait_timeout: true,
         ..query.build_options()
     };
     let payee = service.parse_payee(&body.to, "to")?;
-    let id = match (key, payee.kind) {
-        (Some(IdempotencyKey(id)), _) => id,
-        (None, RequestKind::Invoice) => wallet.select_payment_id(&payee).await?,
+    let (id, id_origin) = match (key, payee.kind) {
+        (Some(IdempotencyKey(id)), _) => (id, PaymentIdOrigin::Chosen),
+        (None, RequestKind::Invoice) => (
+            wallet.select_payment_id(&payee).await?,
+            PaymentIdOrigin::Generated,
+        ),
         // A client that loses the response would never see a random id.
         (None, _) => return Err(IdempotencyKey::build_missing_error()),
     };
@@ -128,6 +132,7 @@ async fn create_payment(
     let to = payee.to_payee_text(wallet.genesis().id());
     let transfer = Transfer {
         id,
+        id_origin,
         payee,
         amount: match (body.amount, body.all) {
             (Some(_), true) => return Err(HttpError::from_field("all")("it excludes amount")),
@@ -141,14 +146,7 @@ async fn create_payment(
     let memo = body.memo.unwrap_or_default();
     let payee = SpendingPayee { to, amount, memo };
     authorize_transfer(wallet, spender, &request, payee, body.all, &options).await?;
-    let result = match wallet.pay(&request, &options).await {
-        Ok(outcome) => PaymentResult::from_outcome(&outcome),
-        Err(WalletError::WaitTimeout { status, .. }) => PaymentResult {
-            as_of: Some(wallet.read_sync_state().await?.height),
-            ..PaymentResult::new(&request.id, PaymentState::Stored(status))
-        },
-        Err(error) => return Err(error.into()),
-    };
+    let result = PaymentResult::from_outcome(&wallet.pay(&request, &options).await?);
     // A concurrent payment can reduce the whole balance after its amount was computed.
     let part = wallet.list_payment_parts(&request.id).await?.pop();
     Ok(Json(PaymentResult {

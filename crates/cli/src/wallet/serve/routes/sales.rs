@@ -3,7 +3,7 @@
 use axum::{Extension, extract::State};
 use serde::Deserialize;
 use shardnote_protocol::amount::Amount;
-use shardnote_wallet::{RefundTerms, SaleEntry, SaleSelector, WalletError};
+use shardnote_wallet::{PaymentOptions, RefundTerms, SaleEntry, SaleSelector, WalletError};
 use utoipa::ToSchema;
 use utoipa_axum::routes;
 
@@ -100,11 +100,16 @@ async fn create_refund(
     Query(query): Query<WaitQuery>,
     Json(body): Json<NewRefund>,
 ) -> Reply<RefundResult> {
-    let (wallet, options) = (&service.wallet, query.build_options());
+    let wallet = &service.wallet;
+    let options = PaymentOptions {
+        accepts_wait_timeout: true,
+        ..query.build_options()
+    };
     let terms = RefundTerms {
         sale: parse_receipt(&receipt)?,
         amount: body.amount,
         key: Some(key),
+        confirmed_equal_count: 0,
         payee: (body.to.map(|to| service.parse_payee(&to, "to"))).transpose()?,
         memo: parse_memo(body.memo, "memo")?,
     };
@@ -125,9 +130,6 @@ async fn create_refund(
         memo: refund.transfer.memo.to_string(),
     };
     authorize_transfer(wallet, spender, request, payee, false, &options).await?;
-    let status = match wallet.pay(request, &options).await {
-        Err(WalletError::WaitTimeout { status, .. }) => status,
-        outcome => outcome?.status,
-    };
-    Ok(Json(prepared.read_result(wallet, status).await?))
+    let outcome = wallet.pay(request, &options).await?;
+    Ok(Json(prepared.read_result(wallet, outcome).await?))
 }
