@@ -43,3 +43,29 @@ A copy without names shows such a change as a joiner and a leaver, and says so.
   wage, every regular month after a correction would be an outlier.
 - Equal wages are no evidence of a duplicate. The warning needs a respelled id (`2027-1`), or every wage with its memo in the last 5 days.
   It refuses nothing, because a daily payroll is legitimate.
+
+## After 0.4.0
+
+Testers showed that one selected payroll cannot decide whether an address has changed, and that a warning stops no script. The review
+now reads all payrolls once, and gives each due wage one of three results: current, changed or unchecked.
+
+| Option for a changed address | Verdict |
+|---|---|
+| Compare with the selected payroll, and accept any address that the employee ever had | The old rule. Old addresses selected the old payroll |
+| Compare with the employee's newest payroll, ordered by each wage's first attempt | Chosen. A late mark or repayment does not make an old address the newest |
+| Also accept the addresses of the selected payroll | Rejected. It would spare namesakes without numbers an approval after a bonus, but an old template could select itself again |
+
+| Option for rows without a name | Verdict |
+|---|---|
+| Every such payroll needs an approval | Rejected: `address,amount` is an ordinary file, and its address is the identity |
+| Any joiner beside a leaver needs one | Rejected: it refuses two groups that are paid in turn |
+| An approval if a column may hold names, if names were known, if amounts have moved, or if a known staff has a replaced address | Chosen. A nameless file in which most addresses and all amounts change is still paid, with its joiners and leavers listed |
+
+| Option for a repetition | Verdict |
+|---|---|
+| Equal wages at any time | Rejected: most months are equal |
+| Every wage within 5 days, as the warning had it | Rejected: one corrected or added row, or an interrupted first run, defeats it, and it refuses every daily payroll |
+| Most wages, or all that the other payroll paid, within half the observed period | Chosen. Daily equal wages need one approval, on the second day |
+| An id that names the next month is no repetition | Added. That id is used up, so an early run pays February once, and not January twice. Only English month names and numbers are read |
+
+The cost is that each review decodes every earlier wage of the wallet, also for a file of one row.

@@ -6,6 +6,7 @@
 use std::collections::HashSet;
 
 use crate::{
+    annotations::list_annotation_doubts,
     columns::Columns,
     completeness::{
         PAGE_WORDS, check_balancing_row, check_last_amount, check_padding, check_page_count,
@@ -20,6 +21,7 @@ use crate::{
     persons::AddressRows,
     qualifiers::{changes_meaning, find_qualifier},
     remarks::is_harmless_remark,
+    shifts::ShiftDetector,
     table::{Cell, CellKind, Row, Table, fold_label},
     words::{
         EXCLUSION_NOTES, PAYSLIP_WORDS, UNIT_LABELS, WordList, has_date, has_only_known_words,
@@ -76,6 +78,8 @@ pub(crate) struct ClassifiedRows<'a> {
     /// The amounts of the first and the last wage.
     pub edge_amounts: [u64; 2],
     pub address_rows: &'a AddressRows<'a>,
+    /// Of a text file.
+    pub shift_detector: Option<&'a ShiftDetector<'a>>,
     /// The totals and subtotals, which are correct.
     pub totals: Vec<&'a Row>,
     /// Every other row but the header.
@@ -142,6 +146,14 @@ pub(crate) fn list_doubts(
     }
     for address_rows in rows.address_rows.list_shared() {
         doubts.extend(check_items(columns, address_rows));
+    }
+    doubts.extend(list_annotation_doubts(table, columns, &rows.wages));
+    if let Some(detector) = rows.shift_detector {
+        doubts.extend(
+            rows.wages
+                .iter()
+                .filter_map(|row| detector.check_cents(row)),
+        );
     }
     doubts.extend(check_sheet_name(table));
     doubts.extend(check_page_count(rows.skipped));

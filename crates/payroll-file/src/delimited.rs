@@ -75,6 +75,7 @@ pub(crate) fn read_table(
             cells,
             is_hidden: false,
             outdated_columns: Vec::new(),
+            struck_columns: Vec::new(),
             is_quoted,
         })?;
     }

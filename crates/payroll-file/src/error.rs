@@ -103,6 +103,8 @@ pub enum RowError {
     ConflictingHeader(u64),
     #[error("the row is hidden or filtered out; unhide it to pay it, or delete it")]
     Hidden,
+    #[error("cell {0} is struck through; delete the row, or remove the line to pay it")]
+    StruckThrough(String),
     #[error("the address or the amount is the error {0:?}; correct its formula")]
     ErrorCell(String),
     #[error(
@@ -118,7 +120,7 @@ pub enum RowError {
     )]
     FormattedAmount(String),
     #[error(
-        "the amount is displayed rounded, but is {0}; show its decimal places, or round it with ROUND(x, 2)"
+        "the amount is displayed rounded, but is {0}; round it with ROUND(x, 2), and display 2 decimal places"
     )]
     RoundedAmount(String),
     #[error(

@@ -64,7 +64,8 @@ const HEADERS: [(HeaderKind, &str); 7] = [
          employeecode givenname familyname persnr empfänger 户名 戶名 收款户名 收款人 收款人姓名 职工姓名 \
          收款人户名 收款人名称 账户名称 emp contractor mitarbeitername mitarbeiternummer personalnr kontoinhaber \
          salarié employé bénéficiaire nomprénom nometprénom empleado trabajador beneficiario apellido \
-         apellidos nombres nombrecompleto apellidosynombre nombreyapellidos noempleado",
+         apellidos nombres nombrecompleto apellidosynombre nombreyapellidos noempleado \
+         badge badgeid badgeno badgenumber clockno clocknumber forename forenames middlename",
     ),
     (
         HeaderKind::Detail,
@@ -98,12 +99,19 @@ const HARMLESS_WORDS: WordList = WordList::new(
 );
 /// With [`NAME_FILLERS`], the words of a header such as "Name of staff" and "Nom du salarié".
 const NAME_WORDS: WordList = WordList::new(
-    "name names surname vorname nachname nom prénom nombre nombres apellido apellidos 姓名",
+    "name names forename forenames christian surname vorname nachname nom prénom nombre nombres apellido apellidos 姓名",
 );
 const NAME_FILLERS: WordList = WordList::new(
     "of the and first last full legal other given employee staff worker contractor payee s und des mitarbeiter \
      mitarbeiters et du de salarié bénéficiaire y del completo trabajador empleado 员工 职工 工人 人员",
 );
+/// With [`NUMBER_WORDS`], the words of a header such as "Payroll number" and "Staff ref".
+const EMPLOYEE_WORDS: WordList = WordList::new(
+    "employee emp ee staff worker member personnel payroll associate contractor person mitarbeiter personal \
+     salarié employé empleado trabajador",
+);
+const NUMBER_WORDS: WordList =
+    WordList::new("id no nr n num number numéro número code código ref reference de du del");
 /// One of these makes a header harmless whatever else it has, as in "Work location".
 const WORKPLACE_WORDS: WordList = WordList::new(
     "department dept division team location site station branch office title position role trade \
@@ -171,7 +179,9 @@ pub(crate) fn classify_header(text: &str) -> HeaderKind {
         HeaderKind::Net | HeaderKind::Amount | HeaderKind::Earning if has_quantity_symbol(text) => {
             HeaderKind::Unknown
         }
-        HeaderKind::Unknown if is_name_header(text) => HeaderKind::Person,
+        HeaderKind::Unknown if is_name_header(text) || is_employee_number_header(text) => {
+            HeaderKind::Person
+        }
         kind => kind,
     }
 }
@@ -183,6 +193,28 @@ pub(crate) fn is_name_header(text: &str) -> bool {
             .is_empty()
     };
     list_words(text).iter().all(is_known) && NAME_WORDS.matches_part(text)
+}
+
+fn is_employee_number_header(text: &str) -> bool {
+    let words = list_words(text);
+    let is_employee = |word: &String| EMPLOYEE_WORDS.contains(word);
+    let is_number = |word: &String| NUMBER_WORDS.contains(word);
+    // A "payroll code" or a "payroll reference" can name the run or the kind of pay.
+    let names_run = words.iter().any(|word| word == "payroll")
+        && words
+            .iter()
+            .any(|word| ["code", "ref", "reference"].contains(&word.as_str()));
+    words.iter().any(is_employee)
+        && words.iter().any(is_number)
+        && words
+            .iter()
+            .all(|word| is_employee(word) || is_number(word))
+        && !names_run
+}
+
+/// Tells whether a column says where or as what its employees work.
+pub(crate) fn is_workplace_header(text: &str) -> bool {
+    WORKPLACE_WORDS.matches_part(text)
 }
 
 /// Tells whether a column only describes the payee or the period, so that its text may vary.

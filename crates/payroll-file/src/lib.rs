@@ -4,6 +4,7 @@
 //! is refused with its line and cause, and no amount passes through floating point. Text that
 //! is not known to be harmless becomes a [`Doubt`], which a control total resolves.
 
+mod annotations;
 mod columns;
 mod completeness;
 mod control;
@@ -97,6 +98,8 @@ pub struct Reading {
     pub amount_column: String,
     /// The letters and headers of the columns with the employees' numbers and names.
     pub employee_columns: Vec<String>,
+    /// The letters and headers of the columns that may tell apart employees whom `employee_columns` do not.
+    pub unread_columns: Vec<String>,
     /// The first memo that depends on the encoding, or else the first memo.
     pub sample_memo: Option<String>,
     /// The lines that were read as totals and not paid.
@@ -134,6 +137,13 @@ impl fmt::Display for Reading {
                 "Names:   none, so a changed address is not detected; see --name-column"
             )?,
             columns => writeln!(formatter, "Names:   column {columns}")?,
+        }
+        if !self.unread_columns.is_empty() {
+            writeln!(
+                formatter,
+                "Unread:  column {} may identify the employees; see --name-column and --number-column",
+                self.unread_columns.join(", ")
+            )?;
         }
         if let Some(memo) = &self.sample_memo {
             writeln!(formatter, "Memos:   such as {memo:?}")?;

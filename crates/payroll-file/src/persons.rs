@@ -1,14 +1,53 @@
 //! Finds the rows that repeat another, or that pay two persons to one address.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use crate::{
     columns::Columns,
     error::RowError,
-    headers::{HeaderKind, is_harmless_header, is_row_number_header, is_selector_header},
+    headers::{
+        HeaderKind, is_harmless_header, is_note_header, is_row_number_header, is_selector_header,
+        is_workplace_header,
+    },
     number::Number,
-    table::{Row, fold_label},
+    table::{CellKind, Row, fold_label},
+    words::PAYSLIP_WORDS,
 };
+
+/// Returns the columns with an unknown header whose cells differ between those `wages` that the
+/// employee columns do not tell apart. They hold text or whole numbers, as names and numbers do.
+pub(crate) fn list_unread_indexes(columns: &Columns, wages: &[&Row]) -> Vec<usize> {
+    let employee_indexes = || columns.number_index.iter().chain(&columns.name_indexes);
+    let mut groups = HashMap::<Vec<_>, Vec<&Row>>::new();
+    for &row in wages {
+        let texts = employee_indexes().map(|&index| fold_label(&row.get_cell(index).text));
+        groups.entry(texts.collect()).or_default().push(row);
+    }
+    let count_texts = |rows: &[&Row], index: usize| {
+        HashSet::<_>::from_iter(rows.iter().map(|row| &row.get_cell(index).text)).len()
+    };
+    groups.retain(|key, rows| key.is_empty() || count_texts(rows, columns.address_index) > 1);
+    let may_identify = |&index: &usize| {
+        let label = columns.get_label(index);
+        let is_identifier = |row: &&Row| {
+            let cell = row.get_cell(index);
+            matches!(
+                cell.kind,
+                CellKind::Text | CellKind::Number | CellKind::PaddedNumber
+            ) && (Number::from_cell(cell).is_none() || !cell.text.contains(['.', ',']))
+                && !cell.text.is_empty()
+        };
+        (columns.classify_column(index) == HeaderKind::Unknown || fold_label(label) == "id")
+            && !(is_note_header(label) || is_selector_header(label) || is_workplace_header(label))
+            && !PAYSLIP_WORDS.matches_part(label)
+            && employee_indexes().all(|&other_index| other_index != index)
+            && groups.values().any(|rows| {
+                2 * rows.iter().filter(|row| is_identifier(row)).count() > rows.len()
+                    && 2 * count_texts(rows, index) > count_texts(rows, columns.address_index)
+            })
+    };
+    columns.list_other_indexes().filter(may_identify).collect()
+}
 
 /// The wages of each address.
 pub(crate) struct AddressRows<'a> {

@@ -13,7 +13,7 @@ use crate::{
     headers::{HeaderKind, classify_header, classify_header_loosely, has_quantity_symbol},
     margins::Sums,
     number::{DecimalSeparator, Number, is_currency_label},
-    persons::AddressRows,
+    persons::{AddressRows, list_unread_indexes},
     shifts::ShiftDetector,
     table::{Cell, CellKind, Row, Table, fold_label},
     totals::{is_totals_label, list_totals_with_address},
@@ -69,11 +69,15 @@ pub(crate) fn read_rows<P>(
     parse_payee: impl Fn(&str) -> Result<P, String>,
 ) -> Result<Payroll<P>, PayrollFileError> {
     let header_line_number = columns.header.map_or(0, |header| header.line_number);
-    // A row above the header is a title, unless it could be a wage with a garbled address.
+    // A row above the header is a title, unless it could be a wage with a garbled address or a total.
     let is_title = |row: &Row| {
+        let address = &row.get_cell(columns.address_index).text;
+        let amount = row.get_cell(columns.amount_index);
+        let is_count = !row.cells.iter().any(is_totals_label)
+            && !address.contains(char::is_numeric)
+            && amount.text.bytes().all(|byte| byte.is_ascii_digit());
         row.line_number < header_line_number
-            && (row.get_cell(columns.address_index).text.is_empty()
-                || Number::from_cell(row.get_cell(columns.amount_index)).is_none())
+            && (address.is_empty() || is_count || Number::from_cell(amount).is_none())
     };
     let mut unambiguous_amounts = (table.rows.iter().filter(|row| !is_title(row)))
         .filter_map(|row| Number::from_cell(row.get_cell(columns.amount_index)))
@@ -155,6 +159,7 @@ impl<'a, P> RowReader<'a, P> {
             wages: self.wages.iter().map(|&(row, _)| row).collect(),
             edge_amounts: [0, self.rows.len() - 1].map(|index| self.rows[index].amount),
             address_rows: &self.address_rows,
+            shift_detector: self.shift_detector.as_ref(),
             totals: self.totals_rows.iter().map(|totals| totals.row).collect(),
             skipped: &self.skipped_rows,
             sums: Sums {
@@ -177,6 +182,9 @@ impl<'a, P> RowReader<'a, P> {
                 .chain(&self.columns.name_indexes))
             .map(|&index| self.columns.describe_column(index))
             .collect(),
+            unread_columns: (list_unread_indexes(self.columns, &rows.wages).into_iter())
+                .map(|index| self.columns.describe_column(index))
+                .collect(),
             sample_memo: memos
                 .filter(|memo| !memo.is_empty())
                 .min_by_key(|memo| memo.is_ascii()),
@@ -303,6 +311,9 @@ impl<'a, P> RowReader<'a, P> {
             detector.check_row(row)?;
         }
         for index in [self.columns.address_index, self.columns.amount_index] {
+            if row.struck_columns.contains(&index) {
+                return Err(RowError::StruckThrough(format_cell_reference(row, index)));
+            }
             if row.outdated_columns.contains(&index) {
                 return Err(RowError::OutdatedFormula(format_cell_reference(row, index)));
             }

@@ -2,6 +2,7 @@
 
 use crate::{
     columns::Columns,
+    control::Doubt,
     error::RowError,
     headers::HeaderKind,
     number::{DecimalSeparator, Number},
@@ -184,6 +185,36 @@ impl<'a> ShiftDetector<'a> {
             Some(index) => Err(RowError::SplitCell(self.join_cells(row, index))),
             None => Ok(()),
         }
+    }
+
+    /// Finds a row that is valid as it stands, and also with an unquoted decimal comma and without its
+    /// last cell, as `980,50` is under `Net pay,Hours`.
+    pub fn check_cents(&self, row: &Row) -> Option<Doubt> {
+        use HeaderKind::{Amount, Earning, Net, Unknown};
+        if self.delimiter != ',' || row.is_quoted || self.separator == Some(DecimalSeparator::Point)
+        {
+            return None;
+        }
+        let amount_index = self.columns.amount_index;
+        let may_be_split = |&index: &usize| {
+            let (cents, kind) = (row.get_cell(index + 1), self.contents[index].kind);
+            let mut moved_cells =
+                (row.cells.iter().skip(index + 2)).zip(&self.contents[index + 1..]);
+            let is_unchanged = index == amount_index && cents.text.bytes().all(|byte| byte == b'0');
+            let follows_address =
+                index > self.columns.address_index || amount_index < self.columns.address_index;
+            (index == amount_index || matches!(kind, Net | Amount | Earning | Unknown))
+                && follows_address
+                && is_number(row.get_cell(amount_index + 1))
+                && cents.text.bytes().take_while(u8::is_ascii_digit).count() <= 2
+                && !is_unchanged
+                && self.may_continue_cell(row, index + 1)
+                && moved_cells
+                    .all(|(cell, content)| content.admits_cell(cell) && !cell.contains_address())
+        };
+        let text = self.join_cells(row, (0..=amount_index).rfind(may_be_split)? + 1);
+        let cause = format!("{text:?} is read as two cells, but may be one amount without quotes");
+        Some(Doubt::new(row, cause))
     }
 
     /// A row that lacks `omitted_count` cells may lack its last ones, or some before the amount.

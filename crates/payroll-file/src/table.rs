@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use encoding_rs::Encoding;
 use unicode_normalization::UnicodeNormalization;
 
-use crate::{MAX_COLUMN_COUNT, MAX_ROW_COUNT, error::PayrollFileError};
+use crate::{MAX_COLUMN_COUNT, MAX_ROW_COUNT, annotations::Annotation, error::PayrollFileError};
 
 /// An address is a run of over 140 letters and digits. A name, an IBAN or a SHA-256 is shorter.
 const MIN_ADDRESS_RUN_LENGTH: usize = 65;
@@ -49,6 +49,8 @@ pub(crate) struct Row {
     pub is_quoted: bool,
     /// The columns whose formulas a spreadsheet would calculate again before it displays them.
     pub outdated_columns: Vec<usize>,
+    /// The columns of a workbook whose text is struck through, wholly or in part.
+    pub struck_columns: Vec<usize>,
 }
 
 /// The rows that are not blank.
@@ -58,6 +60,8 @@ pub(crate) struct Table {
     pub hidden_columns: BTreeSet<usize>,
     /// Of a workbook.
     pub sheet_name: Option<String>,
+    /// Of a workbook.
+    pub annotations: Vec<Annotation>,
     /// Of a text file.
     pub encoding: Option<&'static Encoding>,
     /// Of a text file.

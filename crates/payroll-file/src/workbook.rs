@@ -4,7 +4,7 @@
 //! nor number formats, and do not limit decompression.
 
 use std::{
-    collections::HashMap,
+    collections::{HashMap, HashSet},
     io::{Cursor, Read},
 };
 
@@ -14,6 +14,7 @@ use zip::ZipArchive;
 
 use crate::{
     MAX_COLUMN_COUNT, MAX_FILE_SIZE,
+    annotations::{Annotation, AnnotationKind},
     columns::parse_column_letters,
     error::PayrollFileError,
     number_format::{CellFormat, NumberFormat},
@@ -28,8 +29,14 @@ const MAX_ROUNDING_ERROR: Decimal = Decimal::from_parts(1, 0, 0, false, 4);
 #[derive(Default)]
 struct SharedParts {
     strings: Vec<String>,
+    /// The indexes of the `strings` with a run that is struck through.
+    struck_strings: HashSet<usize>,
     /// By style index.
     formats: Vec<CellFormat>,
+    /// The indexes of the styles whose font is struck through.
+    struck_styles: HashSet<usize>,
+    /// The same for the styles of conditional formats.
+    struck_conditional_styles: HashSet<usize>,
     /// Whether the writer has marked the stored results of all formulas as outdated.
     needs_calculation: bool,
 }
@@ -74,9 +81,14 @@ pub(crate) fn read_table(
         shared
             .strings
             .extend(list_elements(document.root(), "si").map(collect_text));
+        shared.struck_strings = list_struck_indexes(list_elements(document.root(), "si"));
     }
     if let Some(part) = read_related_part("/styles")? {
-        shared.formats = parse_formats(Document::parse(&part).map_err(describe_error)?.root());
+        let document = Document::parse(&part).map_err(describe_error)?;
+        shared.formats = parse_formats(document.root());
+        shared.struck_styles = list_struck_styles(document.root());
+        shared.struck_conditional_styles =
+            list_struck_indexes(list_elements(document.root(), "dxf"));
     }
 
     let workbook = package.read_part(&workbook_name)?;
@@ -98,6 +110,9 @@ pub(crate) fn read_table(
         let part = package.read_part(target)?;
         let mut table = parse_sheet(&part, &shared, &mut package.remaining_size)?;
         table.sheet_name = Some(name.to_owned());
+        if table.rows.iter().any(Row::contains_address) {
+            table.annotations.extend(package.read_annotations(target)?);
+        }
         if sheet_name == Some(name) {
             return Ok(table);
         }
@@ -138,7 +153,7 @@ impl Package<'_> {
             .and_then(|node| node.attribute("Target"))
             .ok_or_else(|| describe_error("the package names no main part"))?
             .trim_start_matches('/');
-        let (directory, name) = path.split_at(path.rfind('/').map_or(0, |index| index + 1));
+        let (directory, name) = split_path(path);
         self.directory = directory.to_owned();
         Ok(name.to_owned())
     }
@@ -149,11 +164,51 @@ impl Package<'_> {
             .position(|name| name.is_ok_and(|name| name.eq_ignore_ascii_case(path)))
     }
 
+    /// Returns the comments and the text boxes of the sheet in the part `sheet_target`.
+    fn read_annotations(
+        &mut self,
+        sheet_target: &str,
+    ) -> Result<Vec<Annotation>, PayrollFileError> {
+        let sheet_path = resolve_path(&self.directory, sheet_target);
+        let (directory, name) = split_path(&sheet_path);
+        let relationships_path = format!("{directory}_rels/{name}.rels");
+        let mut annotations = Vec::new();
+        if self.find_part(&relationships_path).is_none() {
+            return Ok(annotations);
+        }
+        let relationships = self.read_part(&format!("/{relationships_path}"))?;
+        let relationships = Document::parse(&relationships).map_err(describe_error)?;
+        for (suffix, element_name, kind) in [
+            (
+                "/threadedComment",
+                "threadedComment",
+                AnnotationKind::Comment,
+            ),
+            ("/comments", "comment", AnnotationKind::Comment),
+            ("/drawing", "txBody", AnnotationKind::TextBox),
+        ] {
+            let nodes =
+                (relationships.descendants()).filter(|node| has_relationship_type(node, suffix));
+            for target in nodes.filter_map(|node| node.attribute("Target")) {
+                let part = self.read_part(&format!("/{}", resolve_path(directory, target)))?;
+                let document = Document::parse(&part).map_err(describe_error)?;
+                annotations.extend(list_elements(document.root(), element_name).map(|node| {
+                    let texts = node.descendants().filter(Node::is_text);
+                    Annotation {
+                        kind,
+                        line_number: (node.attribute("ref").and_then(parse_reference))
+                            .map(|(line_number, _)| line_number),
+                        text: texts.filter_map(|node| node.text()).collect(),
+                    }
+                }));
+            }
+        }
+        Ok(annotations)
+    }
+
     /// `target` is absolute, or relative to the workbook's directory.
     fn read_part(&mut self, target: &str) -> Result<String, PayrollFileError> {
-        let path = target
-            .strip_prefix('/')
-            .map_or_else(|| format!("{}{target}", self.directory), str::to_owned);
+        let path = resolve_path(&self.directory, target);
         let index = self
             .find_part(&path)
             .ok_or_else(|| describe_error(format!("the part {path:?} is missing")))?;
@@ -165,6 +220,96 @@ impl Package<'_> {
         consume_size(&mut self.remaining_size, bytes.len())?;
         String::from_utf8(bytes).map_err(describe_error)
     }
+}
+
+/// Returns the directory of `path`, with its final slash, and the name.
+fn split_path(path: &str) -> (&str, &str) {
+    path.split_at(path.rfind('/').map_or(0, |index| index + 1))
+}
+
+/// Returns the path of `target`, which is absolute or relative to `directory`, without a leading slash.
+fn resolve_path(directory: &str, target: &str) -> String {
+    let directory = if target.starts_with('/') {
+        ""
+    } else {
+        directory
+    };
+    let mut segments = Vec::new();
+    for segment in directory.split('/').chain(target.split('/')) {
+        match segment {
+            "" | "." => {}
+            ".." => drop(segments.pop()),
+            _ => segments.push(segment),
+        }
+    }
+    segments.join("/")
+}
+
+/// Tells whether a font, a rich text or a conditional style strikes text through.
+fn is_struck(node: Node) -> bool {
+    list_elements(node, "strike")
+        .any(|strike| !matches!(strike.attribute("val"), Some("0" | "false")))
+}
+
+fn list_struck_indexes<'a>(nodes: impl Iterator<Item = Node<'a, 'a>>) -> HashSet<usize> {
+    (nodes.enumerate())
+        .filter_map(|(index, node)| is_struck(node).then_some(index))
+        .collect()
+}
+
+fn list_struck_styles(styles: Node) -> HashSet<usize> {
+    let fonts = list_elements(styles, "fonts").flat_map(|list| list_elements(list, "font"));
+    let struck_fonts = list_struck_indexes(fonts);
+    (list_elements(styles, "cellXfs").flat_map(|list| list_elements(list, "xf")))
+        .enumerate()
+        .filter(|&(_, style)| struck_fonts.contains(&parse_index(style, "fontId").unwrap_or(0)))
+        .map(|(index, _)| index)
+        .collect()
+}
+
+fn parse_index(node: Node, attribute_name: &str) -> Option<usize> {
+    node.attribute(attribute_name)?.parse().ok()
+}
+
+fn is_cell_struck(cell: Node, shared: &SharedParts) -> bool {
+    let string_index = (list_elements(cell, "v").next())
+        .filter(|_| cell.attribute("t") == Some("s"))
+        .and_then(|value| value.text()?.parse().ok());
+    (shared.struck_styles).contains(&parse_index(cell, "s").unwrap_or(0))
+        || string_index.is_some_and(|index| shared.struck_strings.contains(&index))
+        || is_struck(cell)
+}
+
+/// Returns the print headers and footers of `sheet`, and its conditional formats that strike text through.
+fn list_sheet_annotations(sheet: Node, shared: &SharedParts) -> Vec<Annotation> {
+    let build_annotation = |kind, text: &str| Annotation {
+        kind,
+        line_number: None,
+        text: text.into(),
+    };
+    let mut annotations = Vec::new();
+    for node in sheet.children() {
+        if node.has_tag_name("headerFooter") {
+            let texts = node
+                .children()
+                .filter_map(|part| part.first_child()?.text());
+            annotations
+                .extend(texts.map(|text| build_annotation(AnnotationKind::PrintHeader, text)));
+            continue;
+        }
+        let is_conditional =
+            node.has_tag_name("conditionalFormatting") || node.has_tag_name("extLst");
+        let has_struck_style = |rule: Node| {
+            is_struck(rule)
+                || parse_index(rule, "dxfId")
+                    .is_some_and(|index| shared.struck_conditional_styles.contains(&index))
+        };
+        if is_conditional && list_elements(node, "cfRule").any(has_struck_style) {
+            let range = node.attribute("sqref").unwrap_or_default();
+            annotations.push(build_annotation(AnnotationKind::ConditionalStrike, range));
+        }
+    }
+    annotations
 }
 
 fn consume_size(remaining_size: &mut usize, size: usize) -> Result<(), PayrollFileError> {
@@ -214,7 +359,10 @@ fn parse_sheet(
     remaining_size: &mut usize,
 ) -> Result<Table, PayrollFileError> {
     let document = Document::parse(part).map_err(describe_error)?;
-    let mut table = Table::default();
+    let mut table = Table {
+        annotations: list_sheet_annotations(document.root_element(), shared),
+        ..Table::default()
+    };
     for columns in list_elements(document.root(), "col").filter(|&node| is_hidden(node, "width")) {
         let [first, last] = ["min", "max"].map(|name| {
             columns
@@ -233,7 +381,7 @@ fn parse_sheet(
             .and_then(|number| number.parse().ok())
             .unwrap_or(line_number.saturating_add(1));
         let (mut cells, mut outdated_columns) = (Vec::new(), Vec::new());
-        let mut next_column_index = 0;
+        let (mut struck_columns, mut next_column_index) = (Vec::new(), 0);
         for node in list_elements(row, "c") {
             let letters = node
                 .attribute("r")
@@ -256,6 +404,9 @@ fn parse_sheet(
             )?;
             cells.resize(cells.len().max(next_column_index), Cell::default());
             cells[column_index] = cell;
+            if is_cell_struck(node, shared) {
+                struck_columns.push(column_index);
+            }
             if shared.needs_calculation && list_elements(node, "f").next().is_some() {
                 outdated_columns.push(column_index);
             }
@@ -266,6 +417,7 @@ fn parse_sheet(
             is_hidden: is_hidden(row, "ht"),
             is_quoted: false,
             outdated_columns,
+            struck_columns,
         })?;
     }
     let merged_ranges = list_elements(document.root(), "mergeCell");

@@ -4,6 +4,7 @@
 //! for its users by the variant, or by [`WalletError::code`].
 
 mod codes;
+mod review;
 
 use std::{
     fmt, io,
@@ -25,7 +26,10 @@ use shardnote_protocol::{
     tree::TreeFull,
 };
 
-pub use self::codes::{ERROR_CODES, ErrorCode, ErrorKind};
+pub use self::{
+    codes::{ERROR_CODES, ErrorCode, ErrorKind},
+    review::{ReviewCause, UncheckedCause},
+};
 use crate::{
     status::{PaymentKind, PaymentState, PaymentStatus},
     store::MoveState,
@@ -445,13 +449,19 @@ pub enum WalletError {
     #[error("a payroll is running in this wallet; wait for it to end")]
     PayrollInProgress,
     #[error(
-        "the payroll needs a control total or an approval because of line {line_number}; nothing was paid"
+        "the payroll needs a control total or an approval because line {line_number} has {cause}; nothing was paid"
     )]
-    TotalRequired { line_number: u64 },
+    TotalRequired {
+        line_number: u64,
+        cause: &'static str,
+    },
     #[error(
-        "the payroll needs an approval because the employee on line {line_number} has a new address; nothing was paid"
+        "the payroll needs an approval because of line {line_number}: {cause}; nothing was paid"
     )]
-    ReviewRequired { line_number: u64 },
+    ReviewRequired {
+        line_number: u64,
+        cause: ReviewCause,
+    },
     #[error(
         "the id, addresses, amounts or memos differ from those of the approved plan_digest={approved_digest}; nothing was paid"
     )]

@@ -74,7 +74,10 @@ pub mod types {
         backend::SyncProgress,
         clear_account::{ClearAccount, ClearState},
         disclosure::{DisclosedPayment, Disclosure},
-        error::{ERROR_CODES, ErrorCode, ErrorKind, GatewayFailure, GatewayFault, WalletError},
+        error::{
+            ERROR_CODES, ErrorCode, ErrorKind, GatewayFailure, GatewayFault, ReviewCause,
+            UncheckedCause, WalletError,
+        },
         feed::{HistoryEvent, HistoryFeed},
         fence::PollingGuard,
         history::{HistoryEntry, format_history_csv, format_time},
@@ -87,8 +90,9 @@ pub mod types {
         moves::{IncomeSource, MoveReport, Moves, RefundedWages, RepaidWage},
         payment::{Balance, Payee, Payment},
         payroll::{
-            ChangedAddress, Outlier, PayrollControl, PayrollPlan, PayrollReview, PayrollRevision,
-            ReviewedWage, UnpaidWage, Wage, WageResult, format_payroll_csv,
+            ChangedAddress, NamedWages, Outlier, PayrollControl, PayrollPlan, PayrollReview,
+            PayrollRevision, ReviewedWage, UncheckedWages, UnpaidWage, Wage, WageResult,
+            format_payroll_csv,
         },
         plan::{Operation, PaymentIdOrigin, PaymentRequest, generate_payment_id},
         platform::Callback,

@@ -23,7 +23,7 @@ pub(super) fn get_advice(error: &WalletError, has_allow_delay: bool) -> Option<S
         }
         InvoiceLifetime { .. } => "pass a shorter --expires-in, or --standing".into(),
         TotalRequired { .. } => "pass the sum that is due, from a source other than this file, as --total; or review it with --dry-run and pass --approve".into(),
-        ReviewRequired { .. } => "confirm the address with the employee, and pass the plan_digest of a --dry-run as --approve".into(),
+        ReviewRequired { cause, .. } => super::payroll_review::describe_remedy(cause),
         MissingAmount => "pass --amount or --all".into(),
         AmbiguousPart { .. } => "select one with --to, --line or --part".into(),
         WaitTimeout { id, .. } | PaymentIncomplete { id, .. }

@@ -18,8 +18,8 @@ use shardnote_command::{
 use shardnote_payroll_file::{Payroll, Reading};
 use shardnote_protocol::text::PaymentId;
 use shardnote_wallet::{
-    Employee, ErrorKind, PaymentOptions, PaymentState, PaymentStatus, PayrollControl, PayrollPlan,
-    PlanDigest, Wage, Wallet, WalletError, format_payroll_csv,
+    Employee, ErrorKind, NamedWages, PaymentOptions, PaymentState, PaymentStatus, PayrollControl,
+    PayrollPlan, PlanDigest, Wage, Wallet, WalletError, format_payroll_csv,
 };
 
 use super::{
@@ -173,9 +173,11 @@ async fn plan_file(
         let (name, number) = (row.employee_name, row.employee_number);
         (wage, Employee { name, number })
     });
-    let plan = wallet
-        .plan_named_payroll(id, wages.collect(), options)
-        .await?;
+    let wages = NamedWages {
+        wages: wages.collect(),
+        has_unread_names: !reading.unread_columns.is_empty(),
+    };
+    let plan = wallet.plan_named_payroll(id, wages, options).await?;
     let result = PayrollResult::read(wallet, &plan).await?;
     Ok((plan, result, reading))
 }

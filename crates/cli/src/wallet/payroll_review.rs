@@ -3,10 +3,15 @@
 use anyhow::{Result, anyhow};
 use serde::Serialize;
 use shardnote_payroll_file::Doubt;
-use shardnote_wallet::{PayrollControl, PayrollPlan, PayrollReview, ReviewedWage, WalletError};
+use shardnote_wallet::{
+    PayrollControl, PayrollPlan, PayrollReview, ReviewCause, ReviewedWage, UncheckedCause,
+    UncheckedWages, WalletError,
+};
 
 /// The most doubts that one error lists.
 const MAX_LISTED_DOUBT_COUNT: usize = 5;
+/// The most lines that the plan lists of the wages that are unchecked for one cause.
+const MAX_LISTED_LINE_COUNT: usize = 10;
 
 /// What confirms the wages of a file.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize)]
@@ -31,6 +36,24 @@ pub(super) fn check_unattended_run(
         }
         result => Ok(result?),
     }
+}
+
+/// Returns what the user can do about `review_required`.
+pub(super) fn describe_remedy(cause: &ReviewCause) -> String {
+    let first_step = match cause {
+        ReviewCause::ChangedAddress => "confirm the address with the employee",
+        ReviewCause::Repetition { .. } => {
+            "to continue that payroll, pass its --id. If these wages are due a second time, review the file"
+        }
+        ReviewCause::Unchecked(UncheckedCause::EarlierNamesUnknown) => {
+            "--dry-run with the last payroll's file and --id stores its names. Or check the addresses yourself"
+        }
+        ReviewCause::Unchecked(UncheckedCause::UnreadColumn) => {
+            "name it with --name-column or --number-column, also in a --dry-run with the last payroll's file and --id. Or check the addresses yourself"
+        }
+        ReviewCause::Unchecked(_) => "check the addresses yourself",
+    };
+    format!("{first_step}, and pass the plan_digest of a --dry-run as --approve")
 }
 
 /// Text from the file is quoted and escaped.
@@ -73,22 +96,27 @@ pub(super) fn describe_findings(review: &PayrollReview) -> String {
 
 /// Returns whole lines without a name or an amount.
 pub(super) fn summarize_review(review: &PayrollReview, recurring_count: usize) -> String {
-    let Some(previous_id) = &review.previous_id else {
-        return String::new();
-    };
-    let mut text = format!(
-        "Review:  {} joiner(s), {} leaver(s), {} changed address(es) and {} outlier(s) since payroll {previous_id:?}\n",
-        review.joiners.len(),
-        review.leavers.len(),
-        review.changed_addresses.len(),
-        review.outliers.len()
-    );
-    if review.unnamed_count > 0 && !review.joiners.is_empty() && !review.leavers.is_empty() {
+    let mut text = String::new();
+    if let Some(previous_id) = &review.previous_id {
+        let unchecked_count: usize = review.unchecked.iter().map(|wages| wages.lines.len()).sum();
         text += &format!(
-            "Note:    this directory has no name for {} of its employees, so a joiner may be a leaver with a new address; \
-             --dry-run with that payroll's file and id stores the names\n",
-            review.unnamed_count
+            "Review:  {} joiner(s), {} leaver(s), {} changed address(es){} and {} outlier(s) since payroll {previous_id:?}\n",
+            review.joiners.len(),
+            review.leavers.len(),
+            review.changed_addresses.len(),
+            match unchecked_count {
+                0 => String::new(),
+                count => format!(", {count} UNCHECKED address(es)"),
+            },
+            review.outliers.len()
         );
+    }
+    for UncheckedWages { cause, lines } in &review.unchecked {
+        let rows = match lines.len() {
+            ..=MAX_LISTED_LINE_COUNT => format!("lines {lines:?}"),
+            line_count => format!("{line_count} lines"),
+        };
+        text += &format!("Warning: the addresses of {rows} were not checked, because {cause}\n");
     }
     if let Some(id) = &review.repeats_id {
         text += &format!(

@@ -362,7 +362,15 @@ fn mark_paid_selects_the_wage_of_a_line_before_and_after_an_amendment() {
         json!(["payroll_changed", 1])
     );
     assert_eq!(mark_line(3, false)["error_code"], "unknown_line");
-    let amendment = devnet.run_wallet("laptop", &format!("{PAYROLL} --amend 1"), false);
+    let command = format!("{PAYROLL} --amend 1");
+    let refusal = devnet.run_wallet("laptop", &command, false);
+    assert_eq!(refusal["error_code"], "review_required", "{refusal}");
+    let plan = devnet.run_wallet("laptop", &format!("{command} --dry-run"), true);
+    let command = format!(
+        "{command} --approve {}",
+        plan["plan_digest"].as_str().unwrap()
+    );
+    let amendment = devnet.run_wallet("laptop", &command, false);
     assert_eq!(amendment["error_code"], "wages_unpaid", "{amendment}");
     let mark = mark_line(3, true);
     assert_eq!(mark["amount"], "101.00");

@@ -164,7 +164,7 @@ impl Claims<'_> {
         let page_id = id.derive_page_id(page_index);
         let plan = self
             .wallet
-            .plan_payroll(Some(page_id.clone()), wages.clone(), &options);
+            .plan_claim_page(page_id.clone(), wages.clone(), &options);
         let plan = (plan.await).map_err(|error| convert_page_error(error, page))?;
         let check = move |store: &Store| check_distinct_codes(store, &page_id, &wages);
         self.wallet.context().read_store(check).await.map(|()| plan)

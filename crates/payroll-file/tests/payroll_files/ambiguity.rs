@@ -542,7 +542,18 @@ fn reads_a_small_number_before_one_of_three_digits() {
         ("Account;Net pay;Hours\n@1;1;250\n@2;980;40", [1, 980]),
     ] {
         let expected = vec![(1, expected[0] * 100), (2, expected[1] * 100)];
-        assert_eq!(read_text(text), Ok(expected), "{text}");
+        // The option states that `980,16` is not one amount.
+        let options = ReadOptions {
+            decimal_separator: Some(DecimalSeparator::Point),
+            ..ReadOptions::default()
+        };
+        let contents = expand_addresses(text).into_bytes();
+        assert_eq!(
+            read_bytes(&contents, &options),
+            Ok(expected.clone()),
+            "{text}"
+        );
+        assert_wages_with_total(text, &expected);
     }
 }
 

@@ -1,6 +1,7 @@
 //! Files as clerks save them. `@1`, `@2` and `@3` stand for addresses.
 
 mod ambiguity;
+mod annotations;
 mod control;
 mod corpus;
 mod employees;

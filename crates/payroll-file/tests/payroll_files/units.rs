@@ -60,7 +60,11 @@ fn refuses_a_column_with_two_currencies() {
 
 #[test]
 fn a_count_of_hours_is_no_candidate_for_the_amount() {
-    assert_text_result("Account,Amount,# Hours\n@1,1234.50,8\n@2,987,8", None, None);
+    assert_text_result(
+        "Account,Amount,# Hours\n@1,1234.50,8\n@2,987.00,8",
+        None,
+        None,
+    );
 }
 
 #[test]

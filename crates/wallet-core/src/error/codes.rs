@@ -205,7 +205,7 @@ define_error_codes! {
     Self::ReturnAddressExpired { .. } => Conflict "return_address_expired"
         "The sale is more than 90 days old. Pass the customer's request as `--to`.",
     Self::ReviewRequired { .. } => InvalidInput "review_required"
-        "An employee of the payroll has a new address. Review it with `--dry-run`, and pass its `plan_digest` as `--approve`.",
+        "The payroll has a new address or one that could not be checked, or repeats another payroll. Review it with `--dry-run`, and pass its `plan_digest` as `--approve`.",
     Self::SaleAlreadyConfirmed { .. } => Conflict "sale_already_confirmed"
         "A cashier has already confirmed this sale in this directory. The message has the time.",
     Self::SaleReturned => Conflict "sale_returned"

@@ -8,7 +8,7 @@ use utoipa::ToSchema;
 
 use crate::{
     payment::Payee,
-    store::{Employee, fold_text},
+    store::{Employee, EmployeeKey},
 };
 
 /// A shifted decimal mark changes a wage by a factor of at least 10, and a raise by far less than this.
@@ -27,7 +27,7 @@ pub struct ReviewedWage {
     pub amount: Amount,
 }
 
-/// A wage for a known name or number at an address that the earlier payroll did not pay it to.
+/// A wage for a known name or number at another address than that of the employee's newest wage.
 #[derive(Clone, PartialEq, Eq, Serialize, ToSchema)]
 pub struct ChangedAddress {
     #[serde(flatten)]
@@ -50,6 +50,7 @@ shardnote_protocol::impl_redacted_debug!(ReviewedWage, ChangedAddress, Outlier);
 pub(super) struct EmployeeWage {
     pub line_number: Option<u64>,
     pub employee: Employee,
+    pub key: EmployeeKey,
     pub address: Address,
     pub amount: u64,
     pub is_due: bool,
@@ -58,16 +59,16 @@ pub(super) struct EmployeeWage {
 /// The fields that identify an employee, folded. An unknown one is `None`.
 #[derive(Clone, PartialEq, Eq, Hash)]
 struct Key<'a> {
-    number: Option<String>,
-    name: Option<String>,
+    number: Option<&'a str>,
+    name: Option<&'a str>,
     address: Option<&'a Address>,
 }
 
 impl EmployeeWage {
     fn build_key(&self) -> Key<'_> {
         Key {
-            number: fold_text(&self.employee.number),
-            name: fold_text(&self.employee.name),
+            number: self.key.number.as_deref(),
+            name: self.key.name.as_deref(),
             address: Some(&self.address),
         }
     }
@@ -86,9 +87,8 @@ impl EmployeeWage {
 pub(super) fn merge_wages(wages: impl IntoIterator<Item = EmployeeWage>) -> Vec<EmployeeWage> {
     let (mut merged, mut indexes) = (Vec::<EmployeeWage>::new(), HashMap::new());
     for wage in wages {
-        let Key { number, name, .. } = wage.build_key();
         let index = *indexes
-            .entry((number, name, wage.address.clone()))
+            .entry((wage.key.clone(), wage.address.clone()))
             .or_insert(merged.len());
         match merged.get_mut(index) {
             Some(first) => {
@@ -162,13 +162,13 @@ pub(super) fn pair_employees(
 impl Key<'_> {
     /// Returns `None` if a selected field is unknown.
     fn select_fields(&self, [has_number, has_name, has_address]: [bool; 3]) -> Option<Self> {
-        let select = |field: &Option<String>, is_selected| match is_selected {
-            true => field.clone().map(Some),
+        let select = |field: Option<_>, is_selected| match is_selected {
+            true => field.map(Some),
             false => Some(None),
         };
         Some(Self {
-            number: select(&self.number, has_number)?,
-            name: select(&self.name, has_name)?,
+            number: select(self.number, has_number)?,
+            name: select(self.name, has_name)?,
             address: self.address.filter(|_| has_address),
         })
     }

@@ -2,9 +2,9 @@
 
 use shardnote_protocol::amount::Amount;
 
-use super::plan::PayrollPlan;
+use super::{plan::PayrollPlan, repetition::Repetition, review::PayrollReview};
 use crate::{
-    error::{Result, WalletError},
+    error::{Result, ReviewCause, WalletError},
     revision::PlanDigest,
 };
 
@@ -47,24 +47,34 @@ impl PayrollControl {
         {
             return Ok(());
         }
-        if let Some(line_number) = plan
-            .review
-            .changed_addresses
-            .first()
-            .and_then(|change| change.wage.line)
-        {
-            return Err(WalletError::ReviewRequired { line_number });
+        if let Some((line_number, cause)) = find_review_cause(&plan.review) {
+            return Err(WalletError::ReviewRequired { line_number, cause });
         }
-        let outlier_line_number = plan
-            .review
-            .outliers
-            .first()
-            .and_then(|outlier| outlier.wage.line);
-        match doubtful_line_number.or(outlier_line_number) {
-            Some(line_number) if self.total.is_none() => {
-                Err(WalletError::TotalRequired { line_number })
+        let outlier_line_number =
+            (plan.review.outliers.first()).and_then(|outlier| outlier.wage.line);
+        let doubt = (doubtful_line_number.zip(Some("content that may change what is due")))
+            .or(outlier_line_number.zip(Some("an outlier, a wage far from the earlier ones")));
+        match doubt {
+            Some((line_number, cause)) if self.total.is_none() => {
+                Err(WalletError::TotalRequired { line_number, cause })
             }
             _ => Ok(()),
         }
     }
+}
+
+/// Returns the line and the cause of the first finding that no total confirms.
+fn find_review_cause(review: &PayrollReview) -> Option<(u64, ReviewCause)> {
+    let change = (review.changed_addresses.first())
+        .and_then(|change| Some((change.wage.line?, ReviewCause::ChangedAddress)));
+    let repetition = (review.repetition.clone()).map(
+        |Repetition {
+             id,
+             wage_count,
+             line_number,
+         }| (line_number, ReviewCause::Repetition { id, wage_count }),
+    );
+    let unchecked = (review.unchecked.first())
+        .map(|wages| (wages.lines[0], ReviewCause::Unchecked(wages.cause)));
+    change.or(repetition).or(unchecked)
 }

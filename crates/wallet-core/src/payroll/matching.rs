@@ -18,6 +18,8 @@ pub(super) struct PayrollFile {
     pub rows: Vec<Row>,
     /// The employee of each of `rows`.
     pub employees: Vec<Employee>,
+    /// See [`super::NamedWages::has_unread_names`].
+    pub has_unread_names: bool,
     pub digests: FileDigests,
     /// The sum of the wages, in minor units.
     pub total: u64,

@@ -41,6 +41,30 @@ pub struct Wage {
     pub memo: Memo,
 }
 
+/// The rows of a payroll with their employees.
+pub struct NamedWages {
+    pub wages: Vec<(Wage, Employee)>,
+    /// Whether their source has a field that may tell the employees apart, and that `wages` lack.
+    pub has_unread_names: bool,
+}
+
+/// What the rows of a payroll pay.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum PayrollPurpose {
+    Wages,
+    /// One page of claim codes (rule CLAIM-2). Their set has its own review.
+    ClaimCodes,
+}
+
+impl From<Vec<Wage>> for NamedWages {
+    fn from(wages: Vec<Wage>) -> Self {
+        Self {
+            wages: (wages.into_iter().map(|wage| (wage, Employee::default()))).collect(),
+            has_unread_names: false,
+        }
+    }
+}
+
 /// A validated and priced payroll. While it exists, the wallet refuses other payrolls and sweeps.
 pub struct PayrollPlan {
     pub id: PaymentId,
@@ -94,7 +118,11 @@ impl Wage {
 pub(crate) async fn plan_payroll(
     payer: &Payer,
     id: Option<PaymentId>,
-    wages: Vec<(Wage, Employee)>,
+    NamedWages {
+        wages,
+        has_unread_names,
+    }: NamedWages,
+    purpose: PayrollPurpose,
     options: &PaymentOptions,
 ) -> Result<PayrollPlan> {
     if wages.is_empty() {
@@ -117,7 +145,13 @@ pub(crate) async fn plan_payroll(
         .try_fold(0u64, |total, (wage, _)| total.checked_add(wage.amount));
     let total = total.ok_or_else(insufficient_funds)?;
     let (rows, errors) = plan_rows(wages);
-    let file = Arc::new(build_file(&payer.context.account, id, rows, total));
+    let file = Arc::new(build_file(
+        &payer.context.account,
+        id,
+        rows,
+        total,
+        has_unread_names,
+    ));
     let (backend, checked_file) = (Arc::clone(&payer.backend), Arc::clone(&file));
     let PaymentOptions {
         allow_delay,
@@ -138,8 +172,11 @@ pub(crate) async fn plan_payroll(
             store.check_chosen_id(id)?;
         }
         check_earlier_payments(store, rows, &matching, file.is_id_derived, repay_refunded)?;
-        let (review, recurring_count) = review_payroll(store, &file, &matching)?;
         matching.record_employees(store, &file, false)?;
+        let review = match purpose {
+            PayrollPurpose::Wages => review_payroll(store, &file, &matching)?,
+            PayrollPurpose::ClaimCodes => PayrollReview::default(),
+        };
         let mut transaction_count = backend.count_payroll_transactions(store, &work)?;
         // Rule LOCK-12: a payroll of an earlier release that owes nothing can be repeated without funds.
         if transaction_count.is_none()
@@ -175,7 +212,7 @@ pub(crate) async fn plan_payroll(
             due_count: work.outputs.len(),
             due_total: Amount(work.outputs.iter().map(|output| output.value).sum()),
             quote: Quote::new(transaction_count, fee),
-            recurring_count,
+            recurring_count: (review.repetition.as_ref()).map_or(0, |found| found.wage_count),
             review,
             file: Arc::clone(&file),
             planning_duration: Duration::ZERO,
@@ -225,6 +262,7 @@ fn build_file(
     id: Option<PaymentId>,
     rows: Vec<(Row, Employee)>,
     total: u64,
+    has_unread_names: bool,
 ) -> PayrollFile {
     let (rows, employees): (Vec<_>, Vec<_>) = rows.into_iter().unzip();
     let wage_digests: Vec<_> = (rows.iter())
@@ -242,6 +280,7 @@ fn build_file(
         is_id_derived,
         rows,
         employees,
+        has_unread_names,
         total,
     }
 }

@@ -1,263 +1,230 @@
 //! Compares a payroll with the wallet's earlier ones, for the person who approves it.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 use serde::Serialize;
-use shardnote_protocol::{address::Address, amount::Amount, text::PaymentId};
+use shardnote_protocol::amount::Amount;
 use utoipa::ToSchema;
 
 use super::{
+    addresses::{AddressCheck, PairedWages, UncheckedWages, check_addresses},
     comparison::{
         ChangedAddress, EmployeeWage, Outlier, ReviewedWage, is_far_above, merge_wages,
         pair_employees,
     },
+    earlier::{EarlierPayroll, EarlierWage, list_earlier_payrolls},
     matching::{Matching, PayrollFile},
+    repetition::{Repetition, find_repetition},
+    wage_index::WageIndex,
 };
-use crate::{
-    error::Result,
-    payment::Payment,
-    store::{CLAIM_ID_PREFIX, Store, fold_text},
-};
+use crate::{error::Result, store::Store};
 
 /// A wage near that of one of the employee's last payrolls is no outlier, so a bonus or a correction
 /// does not make the next regular wage one.
 const RECENT_PAYROLL_COUNT: usize = 3;
-/// Less than a week, the shortest common pay period.
-const MAX_REPETITION_AGE_MS: u64 = 5 * 24 * 3600 * 1000;
+/// Two regular wages of an employee differ by less than this factor.
+const MAX_SIMILAR_RATIO: u64 = 2;
 
-/// How the due wages of a payroll differ from an earlier payroll. The fields are the keys of its JSON form.
+/// How the due wages of a payroll differ from earlier payrolls. The fields are the keys of its JSON form.
 #[derive(Clone, Default, PartialEq, Eq, Serialize, ToSchema)]
 pub struct PayrollReview {
-    /// The payroll that they are compared with. `None` if there is no other, or if no wage is due.
+    /// The payroll that shows the joiners and the leavers. `None` if there is no other, or if no wage is due.
     pub previous_id: Option<String>,
-    /// How many employees of that payroll this directory knows only by address. A new address of such
-    /// an employee shows as a joiner and a leaver.
+    /// How many employees of that payroll this directory knows only by address.
     pub unnamed_count: usize,
     pub joiners: Vec<ReviewedWage>,
     /// Each has its address and amount in the earlier payroll.
     pub leavers: Vec<ReviewedWage>,
     pub changed_addresses: Vec<ChangedAddress>,
+    /// The wages whose addresses could not be compared, so that `changed_addresses` may lack them.
+    pub unchecked: Vec<UncheckedWages>,
     pub outliers: Vec<Outlier>,
-    /// A payroll that this one seems to repeat under a mistyped id.
+    /// A payroll that this one seems to repeat under another id.
     pub repeats_id: Option<String>,
+    #[serde(skip)]
+    pub(super) repetition: Option<Repetition>,
 }
 
 shardnote_protocol::impl_redacted_debug!(PayrollReview);
 
-/// The paid wages of other payrolls to each address of a file, oldest first.
-type EarlierWages<'a> = HashMap<&'a Address, Vec<Payment>>;
-
-/// Returns the review, and the number of due wages that its `repeats_id` has paid.
 pub(super) fn review_payroll(
     store: &Store,
     file: &PayrollFile,
     matching: &Matching,
-) -> Result<(PayrollReview, usize)> {
-    // Claim codes are no wages.
-    if file.id.as_bytes().starts_with(CLAIM_ID_PREFIX.as_bytes()) {
-        return Ok(Default::default());
+) -> Result<PayrollReview> {
+    let due_rows = Vec::from_iter(matching.list_due_rows(&file.rows).map(|(row, _)| row));
+    if due_rows.is_empty() {
+        return Ok(PayrollReview::default());
     }
-    let has_due_wage = matching.list_due_rows(&file.rows).next().is_some();
+    let (payrolls, wages) = (list_earlier_payrolls(store)?, sum_wages(file, matching));
+    let index = WageIndex::new(&payrolls);
+    let own_index = payrolls.iter().position(|payroll| payroll.id == file.id);
     // A new revision of the first payroll is compared with its last revision.
     let is_revised = (matching.history.version.plan_digest())
         .is_some_and(|digest| digest != file.digests.plan_digest);
-    let Some(newest_id) = store
-        .find_newest_payroll(&file.id)?
-        .or_else(|| is_revised.then(|| file.id.clone()))
-        .filter(|_| has_due_wage)
-    else {
-        return Ok(Default::default());
+    let previous = select_previous_payroll(&wages, &payrolls, own_index)
+        .or(own_index.filter(|_| is_revised))
+        .map(|payroll_index| &payrolls[payroll_index]);
+    let previous_wages = previous.map_or(Vec::new(), EarlierPayroll::sum_wages);
+    let pairs = pair_employees(&wages, &previous_wages);
+    let paired_indexes: HashSet<_> = pairs.iter().flatten().collect();
+    let leavers: Vec<_> = (previous_wages.iter().enumerate())
+        .filter(|(index, _)| !paired_indexes.contains(index))
+        .map(|(_, wage)| wage)
+        .collect();
+    let withdrawn_wages = list_withdrawn_wages(own_index.map(|index| &payrolls[index]), &wages);
+    let paired = PairedWages {
+        wages: &wages,
+        previous_wages: (pairs.iter())
+            .map(|pair| pair.map(|index| &previous_wages[index]))
+            .collect(),
+        missing_wages: leavers.iter().copied().chain(&withdrawn_wages).collect(),
+        previous_height: previous.map_or(0, |payroll| payroll.height),
     };
-    let mut earlier_wages = EarlierWages::new();
-    for (_, output) in &file.rows {
-        if !earlier_wages.contains_key(&output.address) {
-            let mut wages = store.list_wages_to_address(&output.address)?;
-            wages.retain(|wage| {
-                wage.id != file.id && wage.status.is_live() && !wage.is_paid_otherwise()
-            });
-            earlier_wages.insert(&output.address, wages);
+    let checks = check_addresses(store, (file, matching), (&payrolls, &index), &paired)?;
+
+    let describe = |wage: &EmployeeWage| wage.describe(store.account.genesis.id());
+    let repetition = find_repetition(&file.id, &due_rows, &payrolls, store.now_ms);
+    let mut review = PayrollReview {
+        previous_id: previous.map(|payroll| payroll.id.to_string()),
+        unnamed_count: (previous_wages.iter().filter(|wage| wage.key.is_unknown())).count(),
+        leavers: leavers.into_iter().map(describe).collect(),
+        repeats_id: (repetition.as_ref()).map(|repetition| repetition.id.to_string()),
+        repetition,
+        ..PayrollReview::default()
+    };
+    (review.leavers).sort_by_cached_key(|wage| (wage.employee.name.clone(), wage.to.clone()));
+    let highest_amount = previous_wages.iter().map(|wage| wage.amount).max();
+    let mut unchecked_lines = BTreeMap::<_, Vec<_>>::new();
+    for ((wage, pair), check) in wages.iter().zip(&paired.previous_wages).zip(checks) {
+        let mut previous_amount = pair.map(|pair| pair.amount);
+        match check {
+            None => continue,
+            Some(AddressCheck::Current) => {}
+            Some(AddressCheck::Changed(newest)) => {
+                previous_amount.get_or_insert(newest.amount);
+                review.changed_addresses.push(ChangedAddress {
+                    wage: describe(wage),
+                    previous_to: describe(&newest.to_employee_wage()).to,
+                });
+            }
+            Some(AddressCheck::Unchecked(cause)) => {
+                (unchecked_lines.entry(cause).or_default()).extend(wage.line_number)
+            }
         }
-    }
-    let previous_id = select_previous_payroll(&earlier_wages).unwrap_or(&newest_id);
-    let rows = (file.rows.iter().zip(&file.employees)).zip(&matching.attempts);
-    let wages =
-        merge_wages(rows.map(
-            |(((line_number, output), employee), attempt)| EmployeeWage {
-                line_number: Some(*line_number),
-                employee: employee.clone(),
-                address: output.address.clone(),
-                amount: output.value,
-                is_due: !attempt.as_ref().is_some_and(|attempt| attempt.is_paid()),
-            },
+        if previous.is_some() && previous_amount.is_none() {
+            review.joiners.push(describe(wage));
+        }
+        let mut amounts = Vec::from_iter(previous_amount);
+        amounts.extend(sum_recent_payrolls(
+            index.list_wages(&wage.address),
+            own_index,
         ));
-    let previous_wages = list_previous_wages(store, previous_id)?;
-    let repetition = find_repetition(store, file, matching, &earlier_wages);
-    let review = PayrollReview {
-        previous_id: Some(previous_id.to_string()),
-        repeats_id: repetition.map(|(id, _)| id.to_string()),
-        ..compare_wages(store, &wages, &previous_wages, &earlier_wages)?
+        let compared_amount = find_distant_amount(wage.amount, &amounts, highest_amount);
+        review
+            .outliers
+            .extend(compared_amount.map(|amount| Outlier {
+                wage: describe(wage),
+                previous_amount: Amount(amount),
+            }));
+    }
+    review.unchecked = (unchecked_lines.into_iter())
+        .map(|(cause, lines)| UncheckedWages { cause, lines })
+        .collect();
+    Ok(review)
+}
+
+/// Returns what `file` pays to each employee at each address.
+fn sum_wages(file: &PayrollFile, matching: &Matching) -> Vec<EmployeeWage> {
+    let rows = (file.rows.iter().zip(&file.employees)).zip(&matching.attempts);
+    merge_wages(rows.map(
+        |(((line_number, output), employee), attempt)| EmployeeWage {
+            line_number: Some(*line_number),
+            employee: employee.clone(),
+            key: employee.to_key(),
+            address: output.address.clone(),
+            amount: output.value,
+            is_due: !attempt.as_ref().is_some_and(|attempt| attempt.is_paid()),
+        },
+    ))
+}
+
+/// Returns the refunded wages of the file's own `payroll` whose addresses `wages` lack.
+fn list_withdrawn_wages(
+    payroll: Option<&EarlierPayroll>,
+    wages: &[EmployeeWage],
+) -> Vec<EmployeeWage> {
+    let addresses: HashSet<_> = wages.iter().map(|wage| &wage.address).collect();
+    (payroll.iter().flat_map(|payroll| &payroll.wages))
+        .filter(|wage| !wage.is_paid && !wage.is_withdrawn && !addresses.contains(&wage.address))
+        .map(EarlierWage::to_employee_wage)
+        .collect()
+}
+
+/// Selects the newest payroll, but for `own_index`, that is more than two thirds as similar to `wages`
+/// as any is. Each shared employee counts once, and twice with a similar amount. That passes over a
+/// correction, a bonus, and the payroll of another department.
+fn select_previous_payroll(
+    wages: &[EmployeeWage],
+    payrolls: &[EarlierPayroll],
+    own_index: Option<usize>,
+) -> Option<usize> {
+    let by_address: HashMap<_, _> = (wages.iter().map(|wage| &wage.address)).zip(0..).collect();
+    let by_key: HashMap<_, _> = (wages.iter().map(|wage| &wage.key)).zip(0..).collect();
+    let compute_score = |payroll: &EarlierPayroll| -> usize {
+        let mut sums = HashMap::<usize, u64>::new();
+        for wage in &payroll.wages {
+            let by_key = || by_key.get(&wage.key).filter(|_| !wage.key.is_unknown());
+            if let Some(&index) = by_address.get(&wage.address).or_else(by_key) {
+                let sum = sums.entry(index).or_default();
+                *sum = sum.saturating_add(wage.amount);
+            }
+        }
+        let is_similar = |index: usize, sum: u64| {
+            let amount = wages[index].amount;
+            sum.max(amount) / MAX_SIMILAR_RATIO < sum.min(amount)
+        };
+        (sums
+            .into_iter()
+            .map(|(index, sum)| 1 + usize::from(is_similar(index, sum))))
+        .sum()
     };
-    Ok((review, repetition.map_or(0, |(_, wage_count)| wage_count)))
+    let scores: Vec<_> = (payrolls.iter().enumerate())
+        .filter(|&(index, _)| Some(index) != own_index)
+        .map(|(index, payroll)| (index, compute_score(payroll)))
+        .collect();
+    let max_score = scores.iter().map(|&(_, score)| score).max()?;
+    (scores.into_iter())
+        .rfind(|&(_, score)| 3 * score > 2 * max_score || max_score == 0)
+        .map(|(index, _)| index)
 }
 
-/// Selects the newest payroll that has paid more than half as many of the file's addresses as any
-/// has. That passes over a correction for a few employees, and the payroll of another department.
-fn select_previous_payroll<'a>(earlier_wages: &'a EarlierWages) -> Option<&'a PaymentId> {
-    let mut payrolls = HashMap::<_, (usize, u64)>::new();
-    for wages in earlier_wages.values() {
-        let mut ids = HashSet::new();
-        for wage in wages {
-            let (address_count, height) = payrolls.entry(&wage.id).or_insert((0, u64::MAX));
-            *address_count += usize::from(ids.insert(&wage.id));
-            *height = wage.height.unwrap_or(u64::MAX).min(*height);
+/// Returns the paid sums of `wages` in each of their last payrolls but `own_index`, newest first.
+fn sum_recent_payrolls(wages: &[(usize, &EarlierWage)], own_index: Option<usize>) -> Vec<u64> {
+    let mut sums = Vec::<(usize, u64)>::new();
+    for &(payroll_index, wage) in wages.iter().rev() {
+        if Some(payroll_index) == own_index || !wage.is_paid {
+            continue;
         }
-    }
-    let max_address_count = payrolls.values().map(|&(count, _)| count).max()?;
-    let candidates =
-        (payrolls.into_iter()).filter(|&(_, (count, _))| 2 * count > max_address_count);
-    (candidates.max_by_key(|&(id, (_, height))| (height, id.as_bytes()))).map(|(id, _)| id)
-}
-
-fn list_previous_wages(store: &Store, id: &PaymentId) -> Result<Vec<EmployeeWage>> {
-    let history = store.read_payroll_history(id)?;
-    let owed_wages = store.list_owed_refunds(&history)?;
-    let paid_wages = history.wages.iter().filter(|wage| wage.is_paid());
-    let mut wages = Vec::new();
-    for wage in paid_wages.chain(&owed_wages) {
-        if let Some(address) = wage.payment.address() {
-            wages.push(EmployeeWage {
-                line_number: None,
-                employee: store.read_employee(&wage.payment)?,
-                address: address.clone(),
-                amount: wage.amount,
-                is_due: false,
-            });
-        }
-    }
-    Ok(merge_wages(wages))
-}
-
-/// Returns the sums of `wages` in each of their last payrolls, newest first.
-fn sum_recent_payrolls(wages: &[Payment]) -> Vec<u64> {
-    let mut sums = Vec::<(&PaymentId, u64)>::new();
-    for wage in wages.iter().rev() {
-        if let Some((_, sum)) = sums.iter_mut().find(|(id, _)| **id == wage.id) {
+        if let Some((_, sum)) = sums.iter_mut().find(|(index, _)| *index == payroll_index) {
             *sum = sum.saturating_add(wage.amount);
         } else if sums.len() < RECENT_PAYROLL_COUNT {
-            sums.push((&wage.id, wage.amount));
+            sums.push((payroll_index, wage.amount));
         }
     }
     sums.into_iter().map(|(_, sum)| sum).collect()
 }
 
-/// Returns the last wage of the employee in any payroll, unless one has gone to the address of `wage`.
-fn find_wage_at_other_address(store: &Store, wage: &EmployeeWage) -> Result<Option<EmployeeWage>> {
-    let payments = store.list_employee_wages(&wage.employee)?;
-    let is_address_known =
-        (payments.iter()).any(|payment| payment.address() == Some(&wage.address));
-    Ok(payments
-        .last()
-        .filter(|_| !is_address_known)
-        .and_then(|payment| {
-            Some(EmployeeWage {
-                line_number: None,
-                employee: wage.employee.clone(),
-                address: payment.address()?.clone(),
-                amount: payment.amount,
-                is_due: false,
-            })
-        }))
-}
-
-fn compare_wages(
-    store: &Store,
-    wages: &[EmployeeWage],
-    previous_wages: &[EmployeeWage],
-    earlier_wages: &EarlierWages,
-) -> Result<PayrollReview> {
-    let describe = |wage: &EmployeeWage| wage.describe(store.account.genesis.id());
-    let pairs = pair_employees(wages, previous_wages);
-    let paired_indexes: HashSet<_> = pairs.iter().flatten().collect();
-    let highest_amount = previous_wages.iter().map(|wage| wage.amount).max();
-    let mut review = PayrollReview {
-        unnamed_count: (previous_wages
-            .iter()
-            .filter(|wage| wage.employee.is_unknown()))
-        .count(),
-        leavers: (previous_wages.iter().enumerate())
-            .filter(|(index, _)| !paired_indexes.contains(index))
-            .map(|(_, wage)| describe(wage))
-            .collect(),
-        ..PayrollReview::default()
-    };
-    let order_leaver = |wage: &ReviewedWage| (wage.employee.name.clone(), wage.to.clone());
-    review.leavers.sort_by_cached_key(order_leaver);
-    for (wage, pair) in wages.iter().zip(&pairs).filter(|(wage, _)| wage.is_due) {
-        let earlier_wage = match pair {
-            Some(_) => None,
-            None => find_wage_at_other_address(store, wage)?,
-        };
-        let previous = (pair.map(|index| &previous_wages[index])).or(earlier_wage.as_ref());
-        match previous {
-            None => review.joiners.push(describe(wage)),
-            Some(previous) if previous.address != wage.address => {
-                review.changed_addresses.push(ChangedAddress {
-                    wage: describe(wage),
-                    previous_to: describe(previous).to,
-                })
-            }
-            Some(_) => {}
-        }
-        let mut amounts = Vec::from_iter(previous.map(|previous| previous.amount));
-        amounts.extend(sum_recent_payrolls(&earlier_wages[&wage.address]));
-        let is_far =
-            |&amount: &u64| is_far_above(wage.amount, amount) || is_far_above(amount, wage.amount);
-        let previous_amount = match amounts.first() {
-            Some(&amount) => amounts.iter().all(is_far).then_some(amount),
-            None => highest_amount.filter(|&amount| is_far_above(wage.amount, amount)),
-        };
-        review
-            .outliers
-            .extend(previous_amount.map(|amount| Outlier {
-                wage: describe(wage),
-                previous_amount: Amount(amount),
-            }));
+/// Returns the amount that makes `amount` an outlier: the first of the employee's `earlier_amounts` if
+/// all are far from it, or for a new employee the previous payroll's `highest_amount`.
+fn find_distant_amount(
+    amount: u64,
+    earlier_amounts: &[u64],
+    highest_amount: Option<u64>,
+) -> Option<u64> {
+    let is_far = |&other: &u64| is_far_above(amount, other) || is_far_above(other, amount);
+    match earlier_amounts.first() {
+        Some(&first) => earlier_amounts.iter().all(is_far).then_some(first),
+        None => highest_amount.filter(|&highest| is_far_above(amount, highest)),
     }
-    Ok(review)
-}
-
-/// Returns a payroll that `file` seems to repeat, and how many of the due wages it has paid.
-///
-/// Most wages are equal every month, so they are no evidence by themselves. Either that payroll's id is
-/// another spelling of this one, or it has paid every due wage, with the same memo, in the last days.
-fn find_repetition<'a>(
-    store: &Store,
-    file: &PayrollFile,
-    matching: &Matching,
-    earlier_wages: &'a EarlierWages,
-) -> Option<(&'a PaymentId, usize)> {
-    let (mut counts, mut due_count) = (HashMap::<_, [usize; 2]>::new(), 0);
-    for ((_, output), _) in matching.list_due_rows(&file.rows) {
-        due_count += 1;
-        let mut is_recent_copy = HashMap::<_, bool>::new();
-        for wage in earlier_wages[&output.address]
-            .iter()
-            .filter(|wage| wage.amount == output.value)
-        {
-            *is_recent_copy.entry(&wage.id).or_default() |= wage.memo == output.memo
-                && store.now_ms.saturating_sub(wage.timestamp_ms) <= MAX_REPETITION_AGE_MS;
-        }
-        for (id, is_recent_copy) in is_recent_copy {
-            let [equal_count, copy_count] = counts.entry(id).or_default();
-            *equal_count += 1;
-            *copy_count += usize::from(is_recent_copy);
-        }
-    }
-    let folded_id = fold_text(&file.id.to_string());
-    (counts.into_iter())
-        .filter(|&(id, [_, copy_count])| {
-            copy_count == due_count || fold_text(&id.to_string()) == folded_id
-        })
-        .map(|(id, [equal_count, _])| (id, equal_count))
-        .max_by_key(|&(id, equal_count)| (equal_count, id.as_bytes()))
 }

@@ -3,13 +3,22 @@
 //! A code's address holds the start of its first nullifier, so a scan needs no key of the code.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use shardnote_protocol::{keys::Diversifier, note::Nullifier, settlement::AcceptMask};
+use shardnote_protocol::{
+    keys::Diversifier, note::Nullifier, settlement::AcceptMask, text::PaymentId,
+};
 
 use super::{Store, payroll_registrations::get_id_range, sql::Blob};
 use crate::{error::Result, order_tag::get_order_tag, status::Direction};
 
 /// What the id of every payroll that funds claim codes starts with.
 pub const CLAIM_ID_PREFIX: &str = "claims:";
+
+/// Returns the set and the page index of the payroll `id`, if it has the form `claims:SET:INDEX`.
+pub fn parse_claim_page_id(id: &PaymentId) -> Option<(String, u32)> {
+    let text = id.to_string();
+    let (set_id, page_index) = text.strip_prefix(CLAIM_ID_PREFIX)?.split_once(':')?;
+    Some((set_id.into(), page_index.parse().ok()?))
+}
 
 /// A transaction that has emptied a claim code.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]

@@ -8,7 +8,7 @@ use shardnote_protocol::{address::Address, digest::Digest, text::PaymentId};
 use unicode_normalization::{UnicodeNormalization, char::is_combining_mark};
 use utoipa::ToSchema;
 
-use super::{Store, sql::Blob};
+use super::{Attempt, Store, sql::Blob};
 use crate::{
     error::Result, payment::Payment, revision::compute_wage_digest, spreadsheet::escape_text,
 };
@@ -31,6 +31,13 @@ pub struct Employee {
         skip_serializing_if = "String::is_empty"
     )]
     pub number: String,
+}
+
+/// The fields of an [`Employee`] after [`fold_text`].
+#[derive(Clone, PartialEq, Eq, Hash)]
+pub(crate) struct EmployeeKey {
+    pub number: Option<String>,
+    pub name: Option<String>,
 }
 
 shardnote_protocol::impl_redacted_debug!(Employee);
@@ -57,17 +64,10 @@ impl Employee {
         self.name.is_empty() && self.number.is_empty()
     }
 
-    fn list_identifiers(&self) -> impl Iterator<Item = String> {
-        [&self.number, &self.name]
-            .into_iter()
-            .filter_map(|text| fold_text(text))
-    }
-
-    /// The numbers decide if both are known, and otherwise the names.
-    fn is_same_person(&self, other: &Self) -> bool {
-        match (fold_text(&self.number), fold_text(&other.number)) {
-            (Some(number), Some(other_number)) => number == other_number,
-            _ => fold_text(&self.name).is_some_and(|name| Some(name) == fold_text(&other.name)),
+    pub(crate) fn to_key(&self) -> EmployeeKey {
+        EmployeeKey {
+            number: fold_text(&self.number),
+            name: fold_text(&self.name),
         }
     }
 
@@ -80,6 +80,23 @@ impl Employee {
             true => self.number.clone(),
             false => escape_text(&self.number),
         }
+    }
+}
+
+impl EmployeeKey {
+    pub fn is_unknown(&self) -> bool {
+        self.select_identifier().is_none()
+    }
+
+    /// Returns the number, or else the name.
+    pub fn select_identifier(&self) -> Option<&String> {
+        self.number.as_ref().or(self.name.as_ref())
+    }
+
+    /// Tells whether both have a number or both have a name, so that two persons would differ.
+    pub fn is_comparable(&self, other: &Self) -> bool {
+        self.number.is_some() && other.number.is_some()
+            || self.name.is_some() && other.name.is_some()
     }
 }
 
@@ -104,36 +121,62 @@ impl Store<'_> {
         })
     }
 
-    /// Lets [`Self::list_employee_wages`] find the wages of `employee` at `address`.
+    /// Records that a file has listed `employee` at `address`.
     pub(crate) fn index_employee(&self, employee: &Employee, address: &Address) -> Result<()> {
         let sql = "INSERT OR IGNORE INTO employee_addresses VALUES (?1, ?2)";
-        (employee.list_identifiers()).try_for_each(|identifier| {
+        let EmployeeKey { number, name } = employee.to_key();
+        (number.into_iter().chain(name)).try_for_each(|identifier| {
             self.sql
                 .execute_statement(sql, &[&identifier, &Blob(address)])
         })
     }
 
-    /// Returns the paid wages of `employee` in all payrolls, oldest first. One may appear twice.
-    pub(crate) fn list_employee_wages(&self, employee: &Employee) -> Result<Vec<Payment>> {
-        let mut wages = Vec::new();
-        for identifier in employee.list_identifiers() {
-            let sql = "SELECT address FROM employee_addresses WHERE identifier = ?1";
-            for address in self
-                .sql
-                .query_rows(sql, &[&identifier], |row| row.get_blob::<Address>(0))?
-            {
-                for wage in self.list_wages_to_address(&address)? {
-                    if wage.status.is_live()
-                        && wage.amount > 0
-                        && self.read_employee(&wage)?.is_same_person(employee)
-                    {
-                        wages.push(wage);
-                    }
-                }
-            }
-        }
-        wages.sort_by_key(|wage| wage.height.unwrap_or(u64::MAX));
-        Ok(wages)
+    /// Tells whether any file has listed the folded number or name `identifier` at another address.
+    pub(crate) fn has_other_listed_address(
+        &self,
+        identifier: &String,
+        address: &Address,
+    ) -> Result<bool> {
+        let sql = "SELECT 1 FROM employee_addresses WHERE identifier = ?1 AND address != ?2";
+        self.sql.has_row(sql, &[identifier, &Blob(address)])
+    }
+
+    /// Returns the employees of the wages of the payroll `id` with `wage_digest`, in the order of their file.
+    pub(crate) fn read_digest_employees(
+        &self,
+        id: &PaymentId,
+        wage_digest: &Digest,
+    ) -> Result<Vec<Employee>> {
+        let employees = self.sql.query_first_row(
+            "SELECT employees FROM wage_employees WHERE id = ?1 AND wage_digest = ?2",
+            &[&Blob(id), &Blob(wage_digest)],
+            |row| row.get_blob(0),
+        )?;
+        Ok(employees.unwrap_or_default())
+    }
+
+    /// Like [`Self::read_employee`], for all `wages` of the payroll `id` in the order of their part indexes.
+    pub(crate) fn read_employees(
+        &self,
+        id: &PaymentId,
+        wages: &[Attempt],
+    ) -> Result<Vec<Employee>> {
+        let groups = self.sql.query_rows(
+            "SELECT wage_digest, employees FROM wage_employees WHERE id = ?1",
+            &[&Blob(id)],
+            |row| {
+                Ok((
+                    row.get_blob(0)?,
+                    row.get_blob::<Vec<Employee>>(1)?.into_iter(),
+                ))
+            },
+        )?;
+        let mut groups = HashMap::<Digest, _>::from_iter(groups);
+        let mut take_employee = |wage: &Attempt| groups.get_mut(&wage.compute_digest()?)?.next();
+        Ok((wages
+            .iter()
+            .map(|wage| take_employee(wage).unwrap_or_default()))
+        .collect())
     }
 
     /// Returns the employee of `payment`, which is unknown unless that is a wage of a file that this
@@ -154,15 +197,9 @@ impl Store<'_> {
         {
             wage = (refunded.amount, refunded.memo);
         }
-        let employees: Option<Vec<Employee>> = self.sql.query_first_row(
-            "SELECT employees FROM wage_employees WHERE id = ?1 AND wage_digest = ?2",
-            &[
-                &Blob(&payment.id),
-                &Blob(compute_wage_digest(address, wage.0, &wage.1)),
-            ],
-            |row| row.get_blob(0),
-        )?;
-        let (employees, mut earlier_indexes) = (employees.unwrap_or_default(), Vec::new());
+        let wage_digest = compute_wage_digest(address, wage.0, &wage.1);
+        let employees = self.read_digest_employees(&payment.id, &wage_digest)?;
+        let mut earlier_indexes = Vec::new();
         if employees.len() > 1 {
             let equal_wages = (list_attempts()?.into_iter())
                 .filter(|other| (other.amount, &other.memo) == (wage.0, &wage.1));

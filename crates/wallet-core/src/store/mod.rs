@@ -38,7 +38,7 @@ mod wages;
 
 pub(crate) use self::{
     books::{BookTotal, Category},
-    employees::fold_text,
+    employees::{EmployeeKey, fold_text},
     payroll_files::FileDigests,
     payroll_registrations::{derive_registration_id, format_payroll_id},
     payroll_state::{PayrollHistory, PayrollVersion},

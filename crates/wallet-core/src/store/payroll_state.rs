@@ -214,7 +214,7 @@ impl Store<'_> {
     }
 
     /// Returns the wages of the newest revision, if this directory has read its file.
-    fn read_newest_file(&self, history: &PayrollHistory) -> Result<Option<Vec<Digest>>> {
+    pub(crate) fn read_newest_file(&self, history: &PayrollHistory) -> Result<Option<Vec<Digest>>> {
         (history.version.plan_digest()).map_or(Ok(None), |digest| {
             self.read_payroll_file(&history.id, digest)
         })

@@ -94,6 +94,10 @@ impl Store<'_> {
             .map_or(Ok(()), |found| self.write_predecessor(found, true))
     }
 
+    pub fn has_predecessor(&self) -> Result<bool> {
+        self.sql.has_row("SELECT 1 FROM predecessors", &[])
+    }
+
     /// Rule MOVE-5: fails while this copy may lack an id or invoice that a predecessor has paid.
     pub(crate) fn check_inheritance_complete(&self) -> Result<()> {
         let sql = "SELECT 1 FROM predecessors WHERE NOT is_inherited";

@@ -8,7 +8,7 @@ use shardnote_protocol::{
     text::{Memo, PaymentId},
 };
 
-use super::{CLAIM_ID_PREFIX, Store, payroll_registrations::get_id_range, sql::Blob};
+use super::{Store, claims::parse_claim_page_id, sql::Blob};
 use crate::{
     error::{Result, WalletError},
     intent::IntentState,
@@ -217,20 +217,18 @@ impl Store<'_> {
         )
     }
 
-    /// Returns the payroll other than `id` that has the newest wage, and funds no claim codes.
-    pub(crate) fn find_newest_payroll(&self, id: &PaymentId) -> Result<Option<PaymentId>> {
-        let [first_claim_id, last_claim_id] = get_id_range(CLAIM_ID_PREFIX);
-        self.sql.query_first_row(
-            "SELECT id FROM payments
-             WHERE +id != ?1 AND +part_index >= ?2 AND +status NOT IN ('failed', 'refunded')
-                 AND +id NOT BETWEEN ?3 AND ?4
-             ORDER BY sequence DESC",
-            &[
-                &Blob(id),
-                &FIRST_WAGE_PART_INDEX,
-                &first_claim_id,
-                &last_claim_id,
-            ],
+    /// Returns the ids of the payrolls with an attempted wage, without the pages of claim codes.
+    pub(crate) fn list_wage_payroll_ids(&self) -> Result<Vec<PaymentId>> {
+        let mut ids = self.list_payroll_ids()?;
+        ids.retain(|id| parse_claim_page_id(id).is_none());
+        Ok(ids)
+    }
+
+    /// Returns the ids that have an attempted wage or claim code.
+    pub fn list_payroll_ids(&self) -> Result<Vec<PaymentId>> {
+        self.sql.query_rows(
+            "SELECT DISTINCT id FROM payments WHERE id IS NOT NULL AND part_index >= ?1 ORDER BY id",
+            &[&FIRST_WAGE_PART_INDEX],
             |row| row.get_blob(0),
         )
     }

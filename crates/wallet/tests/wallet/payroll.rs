@@ -154,7 +154,7 @@ async fn edited_file_is_continued_or_refused() {
     assert_eq!(result.unwrap_err().code(), "ambiguous_payroll");
     corrected[1] = build_wages(&workers, [20]).remove(0);
     assert_refusal(&employer, Some("may"), &corrected, "missing_row_count=1").await;
-    let repetition = plan_wages(&employer, Some("june"), &wages[..2]).await;
+    let repetition = plan_wages(&employer, Some("may-2"), &wages[..2]).await;
     assert_eq!(repetition.unwrap().recurring_count, 2);
 
     wages.reverse();

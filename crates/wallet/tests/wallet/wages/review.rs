@@ -2,7 +2,8 @@
 
 use shardnote_protocol::amount::Amount;
 use shardnote_wallet::{
-    Employee, HistoryQuery, PaymentOptions, PayrollControl, PayrollPlan, ReviewedWage, Wage, Wallet,
+    Employee, HistoryQuery, NamedWages, PaymentOptions, PayrollControl, PayrollPlan, ReviewedWage,
+    Wage, Wallet,
 };
 
 use super::identity::restore_employer;
@@ -19,23 +20,30 @@ impl Staff {
         ))
     }
 
-    /// `text` has rows such as `7/Ana/a/100`: the number, the name, the address and the amount.
+    /// `text` has rows such as `7/Ana/a/100`: the number, the name, the address and the amount, which
+    /// `:MEMO` may follow. The name `?` is in a column with an unknown header.
     async fn plan(&self, employer: &Wallet, id: &str, text: &str) -> PayrollPlan {
         let wages = text.split(' ').zip(1..).map(|(row, line_number)| {
             let [number, name, address, amount] = row.split('/').collect::<Vec<_>>()[..] else {
                 panic!("row={row:?} does not have 4 fields");
             };
+            let (amount, memo) = amount.split_once(':').unwrap_or((amount, ""));
             let wage = Wage {
                 line_number,
+                memo: memo.parse().unwrap(),
                 amount: amount.parse().unwrap(),
                 ..self.0[usize::from(address.as_bytes()[0] - b'a')].clone()
             };
-            let (name, number) = (name.into(), number.into());
+            let (name, number) = (name.replace('?', ""), number.into());
             (wage, Employee { name, number })
         });
+        let wages = NamedWages {
+            wages: wages.collect(),
+            has_unread_names: text.contains('?'),
+        };
         let options = PaymentOptions::default();
         (employer
-            .plan_named_payroll(id.parse().ok(), wages.collect(), &options)
+            .plan_named_payroll(id.parse().ok(), wages, &options)
             .await)
             .unwrap()
     }
@@ -48,7 +56,7 @@ impl Staff {
             .unwrap();
     }
 
-    /// Returns one word for each finding, with the line, or with the name of a leaver.
+    /// Returns one word for each finding, with the line, the name of a leaver, or the number of unchecked wages.
     async fn review(&self, employer: &Wallet, id: &str, text: &str) -> String {
         let review = self.plan(employer, id, text).await.review;
         let format_finding = |kind: &str, wage: &ReviewedWage| match wage.line {
@@ -69,6 +77,10 @@ impl Staff {
             (review.changed_addresses.iter()).map(|change| format_finding("address", &change.wage)),
         )
         .chain((review.outliers.iter()).map(|outlier| format_finding("outlier", &outlier.wage)))
+        .chain(
+            (review.unchecked.iter())
+                .map(|wages| format!("{:?}:{}", wages.cause, wages.lines.len())),
+        )
         .chain(review.repeats_id.map(|id| format!("repeats:{id}")));
         findings.collect::<Vec<_>>().join(" ")
     }
@@ -126,13 +138,22 @@ async fn review_lists_each_difference_from_the_last_payroll() {
             "5/Cy/a/110 2/Bo/b/200 3/Li/c/300 4/Li/d/400",
             "joiner:1 leaver:Ana",
         ),
-        ("//z/100 //b/200 //c/300 //d/400", "joiner:1 leaver:Ana"),
+        (
+            "//z/100 //b/200 //c/300 //d/400",
+            "joiner:1 leaver:Ana NoNames:4",
+        ),
+        // A swap under names that no earlier payroll has, and one between namesakes.
+        (
+            "/Ruiz/b/100 /Chen/a/200 3/Li/c/300 4/Li/d/400",
+            "NamesDiffer:2",
+        ),
+        ("/Ana/a/100 /Bo/b/200 /Li/d/300 /Li/c/400", "NoNames:2"),
         // A wage in two rows, and a joiner far above everyone.
         (
             "1/Ana/a/99 1/Ana/a/1 2/Bo/b/200 3/Li/c/300 4/Li/d/400 5/Cy/e/2000",
             "joiner:6 outlier:6",
         ),
-        (JANUARY, "repeats:2027-01"),
+        (JANUARY, ""),
     ] {
         assert_eq!(
             staff.review(&employer, "2027-02", text).await,
@@ -174,10 +195,10 @@ async fn known_employee_with_a_new_address_is_found_in_any_payroll() {
     staff.pay(&employer, "suppliers", "//s/200").await;
     staff.plan(&employer, "draft", "7/Eve/y/200").await;
     for (text, expected) in [
-        ("2/Bo/z/200", "leaver: address:1"),
+        ("2/Bo/z/200", "leaver:Ana leaver:Li leaver:Li address:1"),
         ("/BÓ/z/2", "leaver: address:1 outlier:1"),
-        ("9/Bo/z/200", "joiner:1 leaver:"),
-        ("7/Eve/z/200", "joiner:1 leaver:"),
+        ("9/Bo/z/200", "joiner:1 leaver: EarlierNamesUnknown:1"),
+        ("7/Eve/z/200", "joiner:1 leaver: EarlierNamesUnknown:1"),
     ] {
         assert_eq!(
             staff.review(&employer, "2027-04", text).await,
@@ -194,7 +215,12 @@ async fn another_copy_learns_the_names_from_a_dry_run_and_keeps_them() {
     let february = JANUARY.replace("/a/", "/z/");
     assert_eq!(
         staff.review(&copy, "2027-02", &february).await,
-        "joiner:1 leaver:"
+        "joiner:1 leaver: EarlierNamesUnknown:4"
+    );
+    let swapped = "1/Ana/b/100 2/Bo/a/200 3/Li/c/300 4/Li/d/400";
+    assert_eq!(
+        staff.review(&copy, "2027-02", swapped).await,
+        "EarlierNamesUnknown:4"
     );
     staff.plan(&copy, "2027-01", JANUARY).await;
     staff
@@ -229,6 +255,8 @@ async fn unattended_run_needs_the_control_that_confirms_its_findings() {
         (JANUARY, Some(1), ["total_required", "ok"]),
         ("1/Ana/a/10000", None, ["total_required", "ok"]),
         ("1/Ana/z/100", None, ["review_required"; 2]),
+        ("/?/a/100", None, ["review_required"; 2]),
+        ("1/Ana/a/100:January", None, ["review_required"; 2]),
     ] {
         let plan = staff.plan(&employer, "2027-02", text).await;
         for (approved_digest, total, expected) in [
@@ -249,5 +277,106 @@ async fn unattended_run_needs_the_control_that_confirms_its_findings() {
                 "{text}"
             );
         }
+    }
+}
+
+#[tokio::test]
+async fn former_address_is_a_changed_address() {
+    let (harness, employer, staff) = pay_january().await;
+    let copy = restore_employer(&harness, "copy").await;
+    staff.plan(&copy, "2027-01", JANUARY).await;
+    let february = JANUARY.replace("/b/", "/z/");
+    staff.pay(&employer, "2027-02", &february).await;
+    let review = async |wallet, text| staff.review(wallet, "2027-04", text).await;
+    assert_eq!(staff.review(&employer, "2027-03", &february).await, "");
+    assert!(review(&employer, "2/Bo/b/210").await.ends_with("address:1"));
+    // The copy has not read the file that has changed the address.
+    assert!((review(&copy, "2/Bo/b/210").await).ends_with("EarlierNamesUnknown:1"));
+    let march = JANUARY.replace(" 2/Bo/b/200", "");
+    staff.pay(&employer, "2027-03", &march).await;
+    assert_eq!(review(&employer, JANUARY).await, "address:2");
+    assert_eq!(review(&employer, &february).await, "joiner:2");
+}
+
+#[tokio::test]
+async fn bonus_is_not_the_payroll_to_compare_with() {
+    let (_harness, employer, staff) = pay_january().await;
+    staff
+        .pay(&employer, "bonus", "1/Ana/a/9 2/Bo/b/9 3/Li/c/9")
+        .await;
+    let february = JANUARY.replace("4/Li/d", "5/Cy/e");
+    assert_eq!(
+        staff.review(&employer, "2027-02", &february).await,
+        "joiner:4 leaver:Li"
+    );
+}
+
+#[tokio::test]
+async fn departments_may_share_employee_numbers() {
+    let (_harness, employer, staff) = pay_january().await;
+    staff
+        .pay(&employer, "shop-2027-01", "1/Eve/e/100 2/Flo/f/200")
+        .await;
+    assert_eq!(staff.review(&employer, "2027-02", JANUARY).await, "");
+}
+
+#[tokio::test]
+async fn file_without_names_is_unchecked_if_a_wage_may_have_moved() {
+    let harness = Harness::start().await;
+    let (employer, staff) = (
+        harness.create_founder(100_000).await,
+        Staff::create(&harness).await,
+    );
+    staff.pay(&employer, "2027-01", "//a/100 //b/200").await;
+    for (text, expected) in [
+        ("//a/100 //b/200", ""),
+        ("//a/110 //b/190 //c/100", "joiner:3"),
+        ("//b/100 //a/200", "NoNames:2"),
+        ("//a/100 //z/210", "joiner:2 leaver: NoNames:1"),
+        ("/?/a/110 /?/b/200", "UnreadColumn:2"),
+    ] {
+        assert_eq!(
+            staff.review(&employer, "2027-02", text).await,
+            expected,
+            "{text}"
+        );
+    }
+}
+
+#[tokio::test]
+async fn repetition_is_told_from_the_next_pay_period() {
+    let harness = Harness::start().await;
+    let (employer, staff) = (
+        harness.create_founder(100_000).await,
+        Staff::create(&harness).await,
+    );
+    let january = "1/Ana/a/100:Wage 2/Bo/b/200:Wage 3/Li/c/300:Wage";
+    staff.pay(&employer, "2027-01", january).await;
+    for (id, text, expected) in [
+        ("2027-02", january.into(), None),
+        ("second", january.replace("Wage", "Bonus"), None),
+        ("second", january.replace("00", "10"), None),
+        ("second", january.into(), Some(3)),
+        ("2027-10", january.into(), Some(3)),
+        ("2027-01-b", january.replace(":Wage", ""), Some(3)),
+        ("second", january.replace("100", "110"), Some(2)),
+        (
+            "second",
+            format!("{january} 4/Di/d/1 5/Eve/e/1 6/Flo/f/1"),
+            Some(3),
+        ),
+    ] {
+        let plan = staff.plan(&employer, id, &text).await;
+        let control = PayrollControl {
+            total: Some(plan.total),
+            ..PayrollControl::default()
+        };
+        let error = control.check_unattended_run(&plan, None).err();
+        assert_eq!(
+            error.map(|error| error.code()),
+            expected.map(|_| "review_required"),
+            "{id} {text}"
+        );
+        assert_eq!(plan.recurring_count, expected.unwrap_or(0), "{id} {text}");
     }
 }

@@ -3,7 +3,7 @@
 use axum::extract::{DefaultBodyLimit, State};
 use serde::Deserialize;
 use shardnote_protocol::amount::Amount;
-use shardnote_wallet::{Employee, PaymentOptions, PayrollControl, Wage, WalletError};
+use shardnote_wallet::{Employee, NamedWages, PaymentOptions, PayrollControl, Wage, WalletError};
 use utoipa::ToSchema;
 use utoipa_axum::{router::UtoipaMethodRouterExt, routes};
 
@@ -34,7 +34,8 @@ struct NewPayroll {
     repay_refunded: bool,
     /// Replaces this revision, which must be the newest, and withdraws its unpaid wages that `payments` lacks.
     amends_revision: Option<u32>,
-    /// The `plan_digest` of a reviewed dry run; any other plan is refused. A changed address needs it.
+    /// The `plan_digest` of a reviewed dry run; any other plan is refused. A changed or unchecked address
+    /// needs it, and so does a repetition of another payroll.
     approve: Option<String>,
     /// The sum that is due; any other is refused. An outlier needs it or `approve`.
     total: Option<Amount>,
@@ -108,6 +109,10 @@ async fn create_payroll(
     let _active = match body.dry_run {
         true => None,
         false => Some(wallet.begin_payment(&id).await?),
+    };
+    let wages = NamedWages {
+        wages,
+        has_unread_names: false,
     };
     let plan = wallet.plan_named_payroll(Some(id), wages, &options).await?;
     if body.dry_run {
