@@ -25,3 +25,16 @@ conflict, so each could pay the same id. After a theft, the old wallet's ledger 
 
 **Cost.** Each payment makes three more indexed reads. The history does not show which payees were invoices, so every payee gets a digest:
 an employer of 200,000 workers needs about 1,700 transactions after its money has moved.
+
+## After 0.4.0
+
+Testers showed that a move had its own definition of "paid", waited for other shards, and trusted a memo. These options were compared by
+reasoning, and only the chosen ones were built.
+
+| Case | Options | Chosen |
+|---|---|---|
+| A payment is in transit at the move | Wait for it; keep its digest only in the successor's directory; save it like a paid one; save it as undecided, and release it later | Undecided. Waiting blocked the successor for a whole outage. With a local digest, a restore pays the id twice. An ordinary digest cannot be taken back, because another predecessor may have paid the same id, so each undecided one has its predecessor's tag |
+| A viewing key forges the forwarding memo | A signature of the successor; a MAC from its mnemonic | MAC. A signature and the text do not fit 64 bytes, and a third output needs the large shape. Only copies that can pay need the marker |
+| A thief interrupts a real move into the stolen wallet | Pass no incomplete predecessor to a new mnemonic; pass it, and let the user close it | Close. The first lets an honest chain of two moves pay an id twice. After the move has ended, the old wallet adds no predecessor |
+| Markers that 0.4.0 stored | Keep them until the user closes them; delete them | Delete. Nothing tells a forged one from a real one, and a restore must ignore the old memo anyway |
+| The old wallet has no money for a fee | Let the successor pay that fee; fail | Fail, as before. The successor usually has no money either, and would send it to a wallet that a thief may hold |

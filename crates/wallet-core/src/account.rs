@@ -17,6 +17,7 @@ use shardnote_protocol::{
     text::PaymentId,
     till::TillKey,
 };
+use zeroize::Zeroizing;
 
 use crate::{
     error::{Result, WalletError},
@@ -36,6 +37,8 @@ pub struct Account {
     pub profile: Option<WalletProfile>,
     /// Set in a till, whose other keys are derived from it and unrelated to the shop's.
     pub till_key: Option<TillKey>,
+    /// Authenticates the memo of forwarded money (rule MOVE-5). `None` without the mnemonic.
+    pub(crate) forwarding_key: Option<Zeroizing<[u8; 32]>>,
     /// The other shards on which this process has seen a note of these keys.
     pub other_shards: Mutex<BTreeSet<ShardId>>,
     pub fences: FenceTracker,

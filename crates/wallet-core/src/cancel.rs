@@ -36,9 +36,16 @@ enum CancellationStep {
 }
 
 fn select_step(store: &Store, id: &PaymentId) -> Result<CancellationStep> {
-    let (state, is_payroll) = match store.read_payroll_state(id, false)? {
+    let (state, has_due_wage) = match store.read_payroll_state(id, false)? {
         None => (read_single_state(store, id, false)?, false),
-        state => (state, true),
+        state => {
+            let history = store.read_payroll_history(id)?;
+            let is_all_in_transit = state == Some(PaymentState::Stored(PaymentStatus::Saved))
+                && !history.has_unsent_wage()
+                && !history.has_due_barrier
+                && store.list_owed_refunds(&history)?.is_empty();
+            (state, !is_all_in_transit)
+        }
     };
     if state.is_none_or(|state| !state.is_final()) {
         store.check_chosen_id(id)?;
@@ -49,8 +56,8 @@ fn select_step(store: &Store, id: &PaymentId) -> Result<CancellationStep> {
             return Err(WalletError::AlreadyPaid { id: id.clone() });
         }
         (Some(PaymentState::Cancelled), _) => CancellationStep::Done,
-        // A payroll's run on another copy always has a wage in transit.
-        (Some(state), _) if state.outcome() == Outcome::Wait && !is_payroll => {
+        // A payroll's run on another copy always has a wage in transit, so a due wage must not wait.
+        (Some(state), _) if state.outcome() == Outcome::Wait && !has_due_wage => {
             CancellationStep::WaitForAttempt
         }
         (_, Some(PaymentStatus::Pending)) => CancellationStep::WaitForCancellation,

@@ -301,6 +301,10 @@ pub enum WalletError {
         "the payment id is cancelled, so no copy of this wallet can pay it; a new payment needs another id"
     )]
     PaymentCancelled,
+    #[error(
+        "the payroll is cancelled, so no copy of this wallet pays another wage under its id; paid_count={paid_count} of its wages are paid or in transit"
+    )]
+    PayrollCancelled { paid_count: usize },
     #[error("the payment with id=\"{id}\" has reached its payee, so it cannot be cancelled")]
     AlreadyPaid { id: PaymentId },
     #[error(
@@ -403,6 +407,10 @@ pub enum WalletError {
         kind: PaymentKind,
         status: PaymentStatus,
     },
+    #[error(
+        "a selected payment is settled, but the root has not sealed it yet, which its confirmation needs; retry later, or select other payments by their ids"
+    )]
+    PaymentUnsealed,
     #[error("the disclosure shows no settled payment: {cause}")]
     InvalidDisclosure { cause: &'static str },
     #[error("the confirmation or proof of income is invalid: {cause}")]
@@ -417,6 +425,10 @@ pub enum WalletError {
     )]
     InheritedId,
     #[error(
+        "an earlier wallet had a payment of this id or invoice in transit at its last move to this one; repeat that move, which frees the id if the payment has come back"
+    )]
+    InheritedIdInTransit,
+    #[error(
         "line {line_number}: an earlier wallet, which has moved to this one, may have paid this address; a payroll without an id could repeat its wages, so check that wallet's history, and pass a new id for a new pay period"
     )]
     InheritedPayee { line_number: u64 },
@@ -425,7 +437,7 @@ pub enum WalletError {
     )]
     InheritedOrdersOpen,
     #[error(
-        "an earlier wallet has moved money to this one, but the ledger does not have the ids and invoices that it has paid yet; repeat `move` in the old wallet; until then, this copy makes only payments without an id to addresses and standing requests"
+        "an earlier wallet has moved money to this one, but the ledger does not have the ids and invoices that it has paid yet; repeat `move` in the old wallet, or run `move --close-incomplete` here if you have no such wallet; until then, this copy makes only payments without an id to addresses and standing requests"
     )]
     MoveIncomplete,
     #[error(

@@ -87,7 +87,7 @@ pub mod types {
         },
         keystore::{EncryptedSecret, KeyDerivation, ViewOnlyKey, compute_clear_account},
         lookup::PaymentLookup,
-        moves::{IncomeSource, MoveReport, Moves, RefundedWages, RepaidWage},
+        moves::{IncomeSource, MoveOutflow, MoveReport, Moves, OtherPayment, RepaidWage},
         payment::{Balance, Payee, Payment},
         payroll::{
             ChangedAddress, NamedWages, Outlier, PayrollControl, PayrollPlan, PayrollReview,

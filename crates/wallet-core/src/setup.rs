@@ -250,6 +250,7 @@ pub fn create_account(key: ViewOnlyKey, secret: &Secret, committees: CommitteeTr
         clear_account: key.clear_account,
         profile: key.profile,
         till_key: secret.till_key().cloned(),
+        forwarding_key: secret.derive_forwarding_key(),
         other_shards: Default::default(),
         conflict_height: Default::default(),
         fences: Default::default(),

@@ -1,6 +1,5 @@
 //! The calls that move a wallet to new recovery words. Both wallets must be open.
 
-use serde_json::json;
 use shardnote_protocol::keys::Mnemonic;
 use wasm_bindgen::prelude::*;
 
@@ -36,13 +35,30 @@ impl WebWallet {
             .await
     }
 
-    /// Forwards what the wallet holds, and returns the total of all calls as `moved`, and `unsavedIdCount`.
+    /// Forwards what the wallet holds, and returns the core's `MoveReport`.
     #[wasm_bindgen(js_name = continueMove)]
     pub async fn continue_move(&self, successor: &WebWallet) -> Result<JsValue> {
         let (moves, options) = (self.wallet.moves(), &self.payments.options);
-        let report = moves.continue_move(&successor.wallet, options).await?;
         Ok(convert_to_js(
-            &json!({ "moved": report.moved, "unsavedIdCount": report.unsaved_id_count }),
+            &moves.continue_move(&successor.wallet, options).await?,
         ))
+    }
+
+    /// Returns the core's `MoveOutflow` of a wallet that this device has not moved.
+    #[wasm_bindgen(js_name = readOutflow)]
+    pub async fn read_outflow(&self) -> Result<JsValue> {
+        Ok(convert_to_js(
+            &self.wallet.moves().read_outflow(None).await?,
+        ))
+    }
+
+    /// Ends the refusals with `move_incomplete`, and tells whether other devices learn that too.
+    #[wasm_bindgen(js_name = closeIncompleteMoves)]
+    pub async fn close_incomplete_moves(&self) -> Result<bool> {
+        Ok(self
+            .wallet
+            .moves()
+            .close_incomplete_moves(&self.payments.options)
+            .await?)
     }
 }

@@ -75,6 +75,7 @@ pub(super) fn get_advice(error: &WalletError, has_allow_delay: bool) -> Option<S
         RequestAlreadyPaid => "`refund --order` returns the money".into(),
         RequestCancelled => "pass a new --id".into(),
         PaymentCancelled => "pass a new --id to pay all the same".into(),
+        PayrollCancelled { .. } => "`payment --id` lists them; a file under a new --id must have only the other wages".into(),
         WalletMoved { state } => describe_move(state),
         InheritedId => "`history` in that wallet shows what is paid. Use another --id or invoice only for a new payment or sale, or for a payroll file with only the unpaid wages".into(),
         AlreadyExists { .. } => "`sync` continues an interrupted restore".into(),

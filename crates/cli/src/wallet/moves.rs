@@ -10,10 +10,7 @@ use shardnote_command::{
     wait_for_signal,
 };
 use shardnote_protocol::chain::ShardId;
-use shardnote_wallet::{
-    ErrorKind, IncomeSource, MoveReport, PaymentOptions, RefundedWages, RepaidWage, Wallet,
-    WalletError,
-};
+use shardnote_wallet::{ErrorKind, MoveReport, PaymentOptions, RepaidWage, Wallet, WalletError};
 
 use super::{
     WalletLocation, income::format_date, progress::ProgressPrinter, results::describe_unpaid_wages,
@@ -32,6 +29,10 @@ pub(super) struct MoveArguments {
     /// from stdin once [default: the old directory's name with -shard-SHARD]
     #[arg(long = "to-dir", value_name = "DIRECTORY", group = "destination")]
     successor_directory: Option<PathBuf>,
+    /// End the refusals with `move_incomplete` in this wallet, for one fee, if you do not have the wallet
+    /// whose move has not ended. Ids and invoices that it has paid can then be paid again
+    #[arg(long = "close-incomplete", group = "destination", conflicts_with_all = ["shard", "successor_directory", "is_following"])]
+    closes_incomplete_moves: bool,
     /// Keep forwarding income as it arrives, until interrupted
     #[arg(long = "follow")]
     is_following: bool,
@@ -51,6 +52,19 @@ impl MoveArguments {
             on_event: Some(ProgressPrinter::default().to_callback()),
             ..PaymentOptions::default()
         };
+        if self.closes_incomplete_moves {
+            let is_saved = wallet.moves().close_incomplete_moves(&options).await?;
+            let text = match is_saved {
+                true => "No unfinished move restricts this wallet any more.\n",
+                false => {
+                    "No unfinished move restricts this directory any more. Repeat this command for the other copies once the wallet has money for a fee.\n"
+                }
+            };
+            return Ok(Report::new(
+                json!({ "is_saved": is_saved }),
+                text.to_string(),
+            ));
+        }
         let directory = self.resolve_directory(&location.directory)?;
         let (moves, wallet_options) = (wallet.moves(), location.connection.build_options()?);
         let mut mnemonic = None;
@@ -101,21 +115,7 @@ impl MoveArguments {
                 result = forward_income(&wallet, &successor, &options, &mut report) => result?,
             }
         }
-        let sources = moves.list_income_sources().await?;
-        let payroll_ids = moves.list_unfinished_payrolls().await?;
-        let payroll_ids = Vec::from_iter(payroll_ids.iter().map(ToString::to_string));
-        if !payroll_ids.is_empty() {
-            successor.sync().await?;
-        }
-        let wages = moves.list_refunded_wages(&successor).await?;
-        Ok(build_move_report(
-            &successor,
-            &directory,
-            report,
-            &sources,
-            &payroll_ids,
-            &wages,
-        ))
+        Ok(build_move_report(&successor, &directory, &report))
     }
 
     fn resolve_directory(&self, old_directory: &Path) -> Result<PathBuf> {
@@ -162,14 +162,7 @@ async fn forward_income(
     }
 }
 
-fn build_move_report(
-    successor: &Wallet,
-    directory: &Path,
-    report: MoveReport,
-    sources: &[IncomeSource],
-    unfinished_payroll_ids: &[String],
-    wages: &RefundedWages,
-) -> Report {
+fn build_move_report(successor: &Wallet, directory: &Path, report: &MoveReport) -> Report {
     let (directory, shard) = (directory.to_string_lossy(), successor.shard());
     let fee = successor.genesis().fee;
     let mut text = match report.has_moved {
@@ -180,31 +173,46 @@ fn build_move_report(
         ),
         false => format!("error: {NOT_MOVED_MESSAGE}\n"),
     };
-    if report.moved_elsewhere.0 > 0 {
+    if report.outflow.moved_elsewhere.0 > 0 {
         text += &format!(
             "warning: another move has paid {} to a different wallet. If you did not make it, someone else has the old mnemonic and that money.\n",
-            report.moved_elsewhere
+            report.outflow.moved_elsewhere
+        );
+    }
+    if report.outflow.paid_elsewhere.0 > 0 {
+        text += &format!(
+            "warning: other copies have paid {} since this directory's last sync before the move. If you did not make these payments, which `history` lists, someone else has the old mnemonic and that money.\n",
+            report.outflow.paid_elsewhere
+        );
+    }
+    if report.has_incomplete_move {
+        text += "warning: the new wallet pays no id and no invoice, because the move of a still earlier wallet has not ended. Move that wallet here too. If you have none, run `move --close-incomplete` in the new wallet.\n";
+    }
+    if !report.ids_in_transit.is_empty() {
+        text += &format!(
+            "Still in transit: \"{}\". Repeat this command later, which forwards what comes back and frees its id.\n",
+            report.ids_in_transit.join("\", \"")
         );
     }
     if report.has_moved && report.unsaved_id_count > 0 {
         text += "Repeat it also once the new wallet has money for a fee. Until then, other copies of the new wallet pay no id and no invoice.\n";
     }
-    for id in unfinished_payroll_ids {
+    for id in &report.unfinished_payrolls {
         text += &format!(
             "\nPayroll \"{id}\" was unfinished at the move, and neither wallet continues it. Remove from its file the wages that the `history` of either wallet shows as settled, and pay the rest once from the new wallet, under a new --id.\n"
         );
     }
-    text += &describe_unpaid_wages(&wages.unpaid, true);
-    for RepaidWage { wage, new_id } in &wages.repaid {
+    text += &describe_unpaid_wages(&report.unpaid_wages, true);
+    for RepaidWage { wage, new_id } in &report.repaid_wages {
         text += &format!(
             "Refunded: {} to {} of \"{}\"; the new wallet has paid that amount there under \"{new_id}\"\n",
             wage.amount, wage.to, wage.id
         );
     }
-    if !sources.is_empty() {
+    if !report.payers.is_empty() {
         text += "\nThese payers need a new address or request:\n";
     }
-    for source in sources {
+    for source in &report.payers {
         text += &format!("  {}", source.name.as_ref().unwrap_or(&source.address));
         if let (Some(amount), Some(timestamp_ms), Some(memo)) = (
             source.last_amount,
@@ -216,18 +224,8 @@ fn build_move_report(
         }
         text += "\n";
     }
-    let mut json = json!({
-        "has_moved": report.has_moved,
-        "directory": directory,
-        "shard": shard,
-        "moved": report.moved,
-        "moved_elsewhere": report.moved_elsewhere,
-        "unsaved_id_count": report.unsaved_id_count,
-        "payers": sources,
-        "unfinished_payrolls": unfinished_payroll_ids,
-        "unpaid_wages": wages.unpaid,
-        "repaid_wages": wages.repaid,
-    });
+    let mut json = json!(report);
+    json["directory"] = json!(directory);
     if !report.has_moved {
         json["error"] = json!(NOT_MOVED_MESSAGE);
         json["error_code"] = json!(WalletError::InsufficientPrivateFunds { fee }.code());

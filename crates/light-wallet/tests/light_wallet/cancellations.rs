@@ -96,3 +96,19 @@ async fn concurrent_payment_and_cancellation_agree_on_the_result() {
     }
     assert!(results.contains(&true) && results.contains(&false));
 }
+
+#[tokio::test(start_paused = true)]
+async fn payroll_whose_wages_all_arrive_stays_paid_after_a_refused_cancellation() {
+    let (world, options) = (World::start().await, build_options(WaitTarget::Saved));
+    let employer = world.create_funded_wallet(100).await;
+    let wages = crate::moves::build_wages(&world, 2);
+    let plan_payroll = || employer.plan_payroll("january".parse().ok(), wages.clone(), &options);
+    employer
+        .run_payroll(&plan_payroll().await.unwrap(), &options)
+        .await
+        .unwrap();
+    assert_eq!(employer.read_status("january").await, PaymentStatus::Saved);
+    assert_eq!(cancel_id(&employer, "january").await, Err("already_paid"));
+    assert_eq!(plan_payroll().await.unwrap().due_count, 0);
+    assert_eq!(employer.sync_and_verify().await, 100 - 3 - FEE);
+}

@@ -37,6 +37,40 @@ async fn pay_transfer(
 }
 
 #[tokio::test(start_paused = true)]
+async fn refunded_id_pays_no_other_amount_or_memo() {
+    for kind in KINDS {
+        let world = World::start().await;
+        let payer = world.create_funded_wallet_of(kind, 100).await;
+        let (payee, old_copy) = (world.create_payee(REMOTE_SHARD), payer.copy_database());
+        let pay_rent = async |device: &Device, amount, memo| {
+            let transfer = build_transfer("rent", &payee, amount, memo);
+            let outcome = pay_transfer(device, transfer, WaitTarget::Settled).await;
+            (outcome.map(|outcome| outcome.status)).map_err(|error| error.code())
+        };
+        world.start_refunds(REMOTE_SHARD).await;
+        assert_eq!(
+            pay_rent(&payer, 10, "January").await,
+            Ok(PaymentStatus::Refunded)
+        );
+        world.cut_off_chains(&[]);
+        world.wait_for_epochs(5).await;
+        for (amount, memo) in [(20, "January"), (10, "February")] {
+            for device in [&payer, &old_copy.copy_database()] {
+                assert_eq!(
+                    pay_rent(device, amount, memo).await,
+                    Err("payment_id_reused")
+                );
+            }
+        }
+        old_copy.sync().await.unwrap();
+        assert_eq!(
+            pay_rent(&old_copy, 10, "January").await,
+            Ok(PaymentStatus::Settled)
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn invoice_is_called_paid_only_once_its_payment_is_settled() {
     for kind in KINDS {
         let world = World::start().await;

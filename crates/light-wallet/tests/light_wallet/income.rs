@@ -236,3 +236,19 @@ async fn confirmation_of_an_unsettled_payment_names_its_status() {
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn confirmation_omits_no_settled_payment_that_the_root_has_yet_to_seal() {
+    let world = World::start().await;
+    let employer = world.create_funded_wallet_of(WalletKind::Scan, 1000).await;
+    let request = world.create_payee(HOME_SHARD);
+    pay_and_confirm(&employer, &request, &[100]).await;
+    world.cut_off_chains(&[shardnote_protocol::chain::ChainId::Root]);
+    employer.pay_member("february", HOME_SHARD, 110).await;
+    let (income, name) = (employer.income(), Default::default());
+    let refusal = income.confirm_payments(&request.address, &[], &name).await;
+    assert_eq!(
+        refusal.err().map(|error| error.code()),
+        Some("payment_unsealed")
+    );
+}

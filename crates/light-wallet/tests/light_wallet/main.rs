@@ -12,6 +12,7 @@ mod gateway;
 mod harness;
 mod ids;
 mod income;
+mod inheritance;
 mod interleavings;
 mod issuing;
 mod key_downloads;

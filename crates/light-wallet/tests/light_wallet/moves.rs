@@ -17,12 +17,12 @@ use crate::harness::*;
 
 const KINDS: [WalletKind; 2] = [WalletKind::Scan, WalletKind::Light];
 
-async fn start_move(old: &Device, new: &Device) {
+pub async fn start_move(old: &Device, new: &Device) {
     new.sync().await.unwrap();
     old.moves().start_move(new, &new.mnemonic).await.unwrap();
 }
 
-async fn continue_move(old: &Device, new: &Device) -> MoveReport {
+pub async fn continue_move(old: &Device, new: &Device) -> MoveReport {
     let report = old
         .moves()
         .continue_move(new, &PaymentOptions::default())
@@ -30,7 +30,7 @@ async fn continue_move(old: &Device, new: &Device) -> MoveReport {
     report.unwrap()
 }
 
-async fn derive_successor(old: &Device, shard: ShardId) -> Result<Device> {
+pub async fn derive_successor(old: &Device, shard: ShardId) -> Result<Device> {
     let mnemonic = old
         .moves()
         .derive_successor(shard, &PaymentOptions::default())
@@ -41,19 +41,19 @@ async fn derive_successor(old: &Device, shard: ShardId) -> Result<Device> {
         .await)
 }
 
-async fn restore_device(device: &Device) -> Device {
+pub async fn restore_device(device: &Device) -> Device {
     let copy = device.restore_mnemonic(ReadMethod::Query).await;
     copy.sync().await.unwrap();
     copy
 }
 
-async fn fetch_balance(device: &Device) -> u64 {
+pub async fn fetch_balance(device: &Device) -> u64 {
     device.sync().await.unwrap();
     device.get_balance().await.unwrap().private.0
 }
 
 /// Pays `payee` 5 under `id`, and returns the status or the error code.
-async fn try_payment(device: &Device, id: &str, payee: &PaymentUri) -> String {
+pub async fn try_payment(device: &Device, id: &str, payee: &PaymentUri) -> String {
     let options = PaymentOptions::default();
     let transfer = Transfer {
         id: id.parse().unwrap(),
@@ -72,7 +72,7 @@ async fn try_payment(device: &Device, id: &str, payee: &PaymentUri) -> String {
     )
 }
 
-fn build_wages(world: &World, wage_count: u64) -> Vec<Wage> {
+pub fn build_wages(world: &World, wage_count: u64) -> Vec<Wage> {
     let build_wage = |line_number| Wage {
         line_number,
         payee: world.create_payee(REMOTE_SHARD),
@@ -285,7 +285,7 @@ async fn later_income_reaches_the_owner_although_a_thief_has_moved_the_wallet() 
         let report = continue_move(&old, &new).await;
         assert_eq!((report.moved.0, report.has_moved), (0, false));
         assert!(report.unsaved_id_count > 0);
-        assert_eq!(report.moved_elsewhere.0, 95 - 2 * FEE);
+        assert_eq!(report.outflow.moved_elsewhere.0, 95 - 2 * FEE);
 
         assert_eq!(
             try_payment(&employer, "wage", &wage_request).await,
@@ -294,8 +294,10 @@ async fn later_income_reaches_the_owner_although_a_thief_has_moved_the_wallet() 
         let report = continue_move(&old, &new).await;
         assert_eq!((report.moved.0, report.unsaved_id_count), (5 - FEE, 0));
         assert_eq!(fetch_balance(&new).await, 5 - 2 * FEE);
-        let sources = old.moves().list_income_sources().await.unwrap();
-        let amounts = sources.iter().map(|source| source.last_amount.unwrap().0);
+        let amounts = report
+            .payers
+            .iter()
+            .map(|source| source.last_amount.unwrap().0);
         assert_eq!(Vec::from_iter(amounts), [5, 100]);
     }
 }
@@ -346,11 +348,10 @@ async fn move_to_a_new_mnemonic_lists_the_wages_that_its_successor_must_pay() {
             .unwrap();
         old.run_payroll(&plan, &options).await.unwrap();
         start_move(&old, &new).await;
-        continue_move(&old, &new).await;
-        let ids = old.moves().list_unfinished_payrolls().await.unwrap();
-        assert_eq!(Vec::from_iter(ids), [plan.id]);
-        let refunded = old.moves().list_refunded_wages(&new).await.unwrap();
-        assert_eq!((refunded.unpaid[0].amount.0, refunded.unpaid.len()), (2, 1));
+        let report = continue_move(&old, &new).await;
+        assert_eq!(report.unfinished_payrolls, [plan.id.to_string()]);
+        let unpaid = report.unpaid_wages;
+        assert_eq!((unpaid[0].amount.0, unpaid.len()), (2, 1));
 
         world.cut_off_chains(&[]);
         world.wait_for_epochs(6).await;
@@ -358,9 +359,9 @@ async fn move_to_a_new_mnemonic_lists_the_wages_that_its_successor_must_pay() {
         let plan = new.plan_payroll(id, wages.split_off(1), &options).await;
         new.run_payroll(&plan.unwrap(), &options).await.unwrap();
         assert_eq!(old.list_unpaid_wages().await.unwrap(), []);
-        let refunded = old.moves().list_refunded_wages(&new).await.unwrap();
-        assert_eq!(refunded.unpaid, []);
-        assert_eq!(refunded.repaid[0].new_id, "rest");
+        let report = continue_move(&old, &new).await;
+        assert_eq!(report.unpaid_wages, []);
+        assert_eq!(report.repaid_wages[0].new_id, "rest");
     }
 }
 
@@ -445,7 +446,7 @@ async fn move_takes_the_clear_balance_and_many_small_notes() {
     // The unshield, the shield, one sweep and the payment cost a fee each.
     let report = continue_move(&old, &new).await;
     assert_eq!(
-        (report.moved.0, report.moved_elsewhere.0),
+        (report.moved.0, report.outflow.moved_elsewhere.0),
         (190 - 4 * FEE, 0)
     );
     assert_eq!(old.get_balance().await.unwrap(), Default::default());

@@ -109,7 +109,7 @@ async fn no_device_pays_a_cancelled_payroll() {
     phone.cancel_payment(&id, &options).await.unwrap();
     let result = tablet.run_payroll(&plan, &options).await;
     assert!(
-        matches!(result, Err(WalletError::PaymentCancelled)),
+        matches!(result, Err(WalletError::PayrollCancelled { paid_count: 0 })),
         "{result:?}"
     );
     assert_state(&phone, "cancelled 1", 1000 - 2 * FEE).await;

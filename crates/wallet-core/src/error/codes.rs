@@ -98,8 +98,8 @@ define_error_codes! {
         "The network's history lacks a block that the wallet has verified. The directory gives no more answers; restore the wallet into a new one.",
     Self::IncomingId { .. } => InvalidInput "incoming_id"
         "The id is that of a request or an incoming payment, and only an outgoing payment can be cancelled.",
-    Self::InheritedId => Conflict "inherited_id"
-        "A wallet that has moved to this one has paid or cancelled the id or the invoice, or has issued the order. That wallet shows its status.",
+    Self::InheritedId | Self::InheritedIdInTransit => Conflict "inherited_id"
+        "A wallet that has moved to this one has paid or cancelled the id or the invoice, had its payment in transit, or has issued the order. That wallet shows its status.",
     Self::InheritedOrdersOpen => Conflict "inherited_orders_open"
         "A wallet that has moved to this one may have issued the order. Pass `--new-sale`, or run `requests --close-inherited`.",
     Self::InsufficientClearFunds { .. } => InsufficientFunds "insufficient_clear_funds"
@@ -145,7 +145,7 @@ define_error_codes! {
     Self::MnemonicNotShown(_) => Internal "mnemonic_not_shown"
         "The mnemonic could not be printed, so no wallet was created.",
     Self::MoveIncomplete => Conflict "move_incomplete"
-        "This copy lacks the ids that an earlier wallet has paid. Repeat `move` in that wallet.",
+        "This copy lacks the ids that an earlier wallet has paid. Repeat `move` in that wallet, or run `move --close-incomplete`.",
     Self::NoReturnAddress => Conflict "no_return_address"
         "The payer of the sale gave no return address. Pass the customer's request as `--to`.",
     Self::NoUnpaidWage => NotFound "no_unpaid_wage"
@@ -162,12 +162,14 @@ define_error_codes! {
         "The file lacks or changes a wage that the payroll has paid.",
     Self::PastExpiry { .. } => InvalidInput "past_expiry"
         "The expiry of a new request is in the past.",
-    Self::PaymentCancelled => Conflict "payment_cancelled"
+    Self::PaymentCancelled | Self::PayrollCancelled { .. } => Conflict "payment_cancelled"
         "The id is cancelled. A new payment needs another id.",
     Self::PaymentIdReused { .. } => Conflict "payment_id_reused"
         "The id belongs to a payment with another payee, amount or memo.",
     Self::PaymentIncomplete { .. } => Unavailable "payment_incomplete"
         "The call failed after the payment may have been stored. Repeat it with the same id. Its class is that of its cause.",
+    Self::PaymentUnsealed => Unavailable "payment_unsealed"
+        "A settled payment can be confirmed only once the root has sealed it. Retry later.",
     Self::PayrollChanged { .. } => Conflict "payroll_changed"
         "The file differs from the payroll's newest revision. Pass `--amend` to replace that.",
     Self::PayrollIdReused => Conflict "payroll_id_reused"

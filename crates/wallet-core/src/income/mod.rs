@@ -32,7 +32,7 @@ use crate::{
     payment::Payment,
     platform::Platform,
     spend::Payer,
-    status::Direction,
+    status::{Direction, PaymentStatus},
     store::{Store, Till},
 };
 
@@ -72,6 +72,11 @@ impl Income<'_> {
         let address = address.clone();
         let read = move |store: &Store| store.list_by_address(&address, Direction::Outgoing);
         let payments = select_payments(context.read_store(read).await?, ids)?;
+        if (payments.iter()).any(|payment| {
+            payment.status == PaymentStatus::Settled && payment.sealed_epoch.is_none()
+        }) {
+            return Err(WalletError::PaymentUnsealed);
+        }
         let disclosures = payments
             .into_iter()
             .map(create_disclosure)
@@ -240,7 +245,7 @@ fn select_payments(mut payments: Vec<Payment>, ids: &[PaymentId]) -> Result<Vec<
         payments
             .into_iter()
             .partition(|payment| match ids.is_empty() {
-                true => create_disclosure(payment.clone()).is_ok(),
+                true => payment.status == PaymentStatus::Settled,
                 false => payment.status.is_live(),
             });
     let missing_id = (ids.iter()).find(|&id| selected.iter().all(|payment| payment.id != *id));

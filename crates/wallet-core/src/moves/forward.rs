@@ -2,11 +2,13 @@
 
 use std::sync::Arc;
 
-use shardnote_protocol::text::{Memo, PaymentId};
+use shardnote_protocol::text::Memo;
 
+use super::report::is_paid_to;
 use crate::{
     Wallet,
     error::{Result, WalletError},
+    payment::Balance,
     plan::{
         DueRequest, Job, Operation, PaymentIdOrigin, PaymentRequest, Step, check_lag,
         generate_payment_id,
@@ -19,20 +21,21 @@ use crate::{
     store::{Predecessor, Store, Successor},
 };
 
-/// The second round forwards the refunds of the payments that were in transit during the first.
+/// The second round forwards what has arrived or come back during the first.
 const MAX_ROUND_COUNT: usize = 2;
 
-/// Rule MOVE-4: makes `successor` refuse what `payer` has paid as of its last sync.
-pub(super) async fn hand_over_ids(payer: &Payer, successor: &Payer) -> Result<()> {
-    let inheritance = (payer.context.read_store(|store| store.read_inheritance())).await?;
-    (successor
-        .context
-        .write_store(move |store| store.insert_inheritance(&inheritance)))
-    .await
+/// Syncs and ends the pending transactions. It fails unless `payer` then has everything that was saved
+/// before the call, because each step of a move relies on what the ledger lacks.
+pub(super) async fn sync_past_fence(payer: &Payer, options: &PaymentOptions) -> Result<()> {
+    match finish_pending_transactions(payer, options).await?.is_stale {
+        true => Err(payer.context.account.build_stale_error()),
+        false => Ok(()),
+    }
 }
 
 /// Pays `target` the clear and the private balance of `wallet`. The successor gets the ids before the
-/// money, and again after it, when no copy that has missed the move has a note left.
+/// money, and again after it, when no copy that has missed the move has a note left. It waits for no
+/// payment to a third party, so a later call forwards the refunds of those in transit.
 pub(super) async fn forward_money(
     wallet: &Wallet,
     successor: &Payer,
@@ -46,21 +49,24 @@ pub(super) async fn forward_money(
         ..options.clone()
     };
     let memo = Predecessor::from_account(&payer.context.account)
-        .format_forwarding_memo(&successor.context.account);
+        .format_forwarding_memo(&successor.context.account)
+        .ok_or(WalletError::ViewOnly)?;
     (payer
         .context
         .write_store(|store| store.set_successor_active(true)))
     .await?;
     for round_index in 0..=MAX_ROUND_COUNT {
-        if finish_pending_transactions(payer, options).await?.is_stale && !options.allow_delay {
-            return Err(payer.context.account.build_stale_error());
-        }
+        sync_past_fence(payer, options).await?;
         let state = target.state;
-        (payer
+        let snapshot = payer.context.read_store(move |store| {
+            store.check_move_allowed(state)?;
+            Ok((store.read_inheritance()?, store.compute_balance()?))
+        });
+        let (inheritance, balance) = snapshot.await?;
+        (successor
             .context
-            .read_store(move |store| store.check_move_allowed(state)))
+            .write_store(move |store| store.replace_inheritance(&inheritance, state)))
         .await?;
-        hand_over_ids(payer, successor).await?;
         if round_index == MAX_ROUND_COUNT {
             break;
         }
@@ -76,12 +82,8 @@ pub(super) async fn forward_money(
                 "another copy has moved to this shard first, with another successor; repeat the move into a new directory",
             ));
         }
-        let ids_in_transit = payer.context.read_store(list_ids_in_transit).await?;
-        let has_paid = forward_balances(wallet, target, &memo, options).await?;
-        for id in &ids_in_transit {
-            wait_for_payment(payer, id, options).await?;
-        }
-        if !has_paid && ids_in_transit.is_empty() {
+        let has_paid = forward_balances(wallet, target, balance, &memo, options).await?;
+        if !wait_for_forwarded_money(payer, successor, options).await? && !has_paid {
             break;
         }
     }
@@ -101,21 +103,43 @@ pub(super) async fn complete_inheritance(payer: &Payer, successor: &Payer) -> Re
     successor.context.write_store(write).await.map(|()| true)
 }
 
-fn list_ids_in_transit(store: &Store) -> Result<Vec<PaymentId>> {
-    let sql = "SELECT DISTINCT id FROM payments WHERE status = 'saved' AND id IS NOT NULL";
-    store.sql.query_rows(sql, &[], |row| row.get_blob(0))
+/// Waits for the payments to `successor` that an interrupted call has left in transit, and tells whether
+/// there were any.
+async fn wait_for_forwarded_money(
+    payer: &Payer,
+    successor: &Payer,
+    options: &PaymentOptions,
+) -> Result<bool> {
+    let mut payments = payer
+        .context
+        .read_store(|store| store.list_move_payments())
+        .await?;
+    payments.retain(|(_, payment)| {
+        payment.status == PaymentStatus::Saved && is_paid_to(payment, &successor.context.account)
+    });
+    for (_, payment) in &payments {
+        wait_for_payment(payer, &payment.id, options)
+            .await
+            .map_err(remove_payment_id)?;
+    }
+    Ok(!payments.is_empty())
 }
 
-/// Tells whether the wallet held more than its fees. Paying everything twice pays nothing twice, so each
-/// call draws new ids, which no thief can have cancelled.
+/// Tells whether `balance` exceeds its fees, so that this or another copy has spent it by now. Paying
+/// everything twice pays nothing twice, so each call draws new ids, which no thief can have cancelled.
 async fn forward_balances(
     wallet: &Wallet,
     target: &Successor,
+    balance: Balance,
     memo: &Memo,
     options: &PaymentOptions,
 ) -> Result<bool> {
     let generate_id = || (target.state).generate_payment_id(&wallet.payer().context.account);
-    let (balance, fee) = (wallet.get_balance().await?, wallet.genesis().fee.0);
+    let fee = wallet.genesis().fee.0;
+    // A shield that no payment follows would end this wallet without telling its successor.
+    if balance.private.0 <= fee && balance.clear.0 <= 2 * fee {
+        return Ok(false);
+    }
     if balance.clear.0 > fee {
         let operation = Operation::Shield {
             amount: balance.clear.0 - fee,
@@ -135,8 +159,6 @@ async fn forward_balances(
             Err(WalletError::InsufficientClearFunds { .. }) => {}
             result => result?,
         }
-    } else if balance.private.0 <= fee {
-        return Ok(false);
     }
     let transfer = Transfer {
         id: generate_id(),
@@ -150,7 +172,7 @@ async fn forward_balances(
         pay_and_settle(wallet, request, options).await
     };
     match payment.await {
-        Err(WalletError::InsufficientPrivateFunds { .. }) => Ok(false),
+        Err(WalletError::InsufficientPrivateFunds { .. }) => Ok(true),
         result => result.map(|()| true),
     }
 }
@@ -160,16 +182,27 @@ async fn pay_and_settle(
     request: PaymentRequest,
     options: &PaymentOptions,
 ) -> Result<()> {
-    let detail = match wallet.pay(&request, options).await {
-        Ok(outcome) if outcome.status == PaymentStatus::Settled => return Ok(()),
-        Ok(outcome) => format!("a payment of the move has status={}", outcome.status),
-        // The caller repeats the move, and never this id.
-        Err(error) if error.unfinished_payment().is_some() => {
-            format!("the move is incomplete: {error}")
-        }
-        Err(error) => return Err(error),
-    };
-    Err(WalletError::TransactionUnsaved { detail })
+    match wallet
+        .pay(&request, options)
+        .await
+        .map_err(remove_payment_id)?
+        .status
+    {
+        PaymentStatus::Settled => Ok(()),
+        status => Err(WalletError::TransactionUnsaved {
+            detail: format!("a payment of the move has status={status}"),
+        }),
+    }
+}
+
+/// The caller repeats the move, and never the id of one of its payments.
+fn remove_payment_id(error: WalletError) -> WalletError {
+    match error.unfinished_payment() {
+        Some(_) => WalletError::TransactionUnsaved {
+            detail: format!("the move is incomplete: {error}"),
+        },
+        None => error,
+    }
 }
 
 /// Saves the inherited digests of `successor` on the ledger. Returns how many its funds do not cover.

@@ -4,50 +4,31 @@
 //! resumes after a kill and forwards later income. `docs/moving.md` describes it.
 
 mod forward;
+mod report;
 mod sources;
 mod wages;
 
-use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use shardnote_protocol::{
-    amount::Amount,
     chain::ShardId,
     digest::derive_secret,
     keys::{Mnemonic, WalletKind, WalletProfile},
     request::{PaymentUri, get_tag_period},
-    text::PaymentId,
 };
 
 pub use self::{
+    report::{MoveOutflow, MoveReport, OtherPayment},
     sources::IncomeSource,
-    wages::{RefundedWages, RepaidWage},
+    wages::RepaidWage,
 };
 use crate::{
     Wallet,
     account::check_shard,
     error::{Result, WalletError},
-    payment::Payment,
-    spend::{Payer, PaymentOptions, finish_pending_transactions},
-    status::{PaymentState, PaymentStatus},
+    spend::{Payer, PaymentOptions},
     store::{MoveState, Store, Successor},
 };
-
-/// The result of [`Moves::continue_move`].
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub struct MoveReport {
-    /// What all calls together have paid to the successor.
-    pub moved: Amount,
-    /// What the moves of any copy, a thief's included, have paid to other wallets.
-    pub moved_elsewhere: Amount,
-    /// The inherited ids and invoices that the ledger lacks, because the successor has lacked the fee for
-    /// saving them. The next call tries again.
-    pub unsaved_id_count: u64,
-    /// Rule MOVE-5: whether the ledger shows the move to every copy of both wallets. Otherwise no fee
-    /// could be paid, and the two are still independent wallets.
-    pub has_moved: bool,
-}
-
-shardnote_protocol::impl_redacted_debug!(MoveReport);
 
 /// The calls of the wallet that moves.
 pub struct Moves<'a>(pub(crate) &'a Wallet);
@@ -87,14 +68,12 @@ impl Moves<'_> {
             return Err(WalletError::from_invalid_argument(detail));
         }
         let _lease = payer.lock_payroll()?;
-        if finish_pending_transactions(payer, options).await?.is_stale && !options.allow_delay {
-            return Err(payer.context.account.build_stale_error());
-        }
+        forward::sync_past_fence(payer, options).await?;
         // The sync has shown any configuration that adds the shard.
         check_shard(self.0.genesis(), shard)?;
         let first_day = payer.context.write_store(move |store| {
             if store.read_move_state()?.is_none()
-                && let Some(id) = list_unfinished_payrolls(store)?.first()
+                && let Some(id) = report::list_unfinished_payrolls(store)?.first()
             {
                 return Err(WalletError::from_invalid_argument(format!(
                     "payroll \"{id}\" has unpaid wages; finish or cancel it before the move"
@@ -152,13 +131,12 @@ impl Moves<'_> {
             derived_first_day = None;
         }
         // Two wallets that forward to each other would spend all their money on fees.
+        let account = Arc::clone(&successor.context().account);
+        let moved =
+            (payer.context).read_store(move |store| report::sum_moved_amounts(store, &account));
         if derived_first_day.is_none()
             && successor.moves().read_state().await?.is_some()
-            && self
-                .sum_moved_amounts(|payment| is_paid_to(payment, successor))
-                .await?
-                .0
-                == 0
+            && moved.await?.0 == 0
         {
             return Err(build_moved_successor_error());
         }
@@ -170,7 +148,14 @@ impl Moves<'_> {
             .context
             .read_store(move |store| store.check_move_allowed(state)))
         .await?;
-        forward::hand_over_ids(payer, successor.payer()).await?;
+        let inheritance = payer
+            .context
+            .read_store(|store| store.read_inheritance())
+            .await?;
+        (successor
+            .context()
+            .write_store(move |store| store.insert_inheritance(&inheritance, state)))
+        .await?;
         let successor = Successor {
             state,
             request: successor.issue_standing_request().await?.0,
@@ -193,49 +178,39 @@ impl Moves<'_> {
                 "this directory has started no move to the new wallet",
             )
         })?;
-        // A successor that has moved to a new mnemonic may be stolen.
+        let (payer, successor_payer) = (self.0.payer(), successor.payer());
+        (payer.context.write_store(|store| store.record_move_start())).await?;
+        // A successor that any of its copies has moved to a new mnemonic may be stolen.
+        forward::sync_past_fence(successor_payer, options).await?;
         let successor_state = successor.moves().read_state().await?;
         if successor_state.is_some_and(|state| state.derived_first_day.is_none()) {
             return Err(build_moved_successor_error());
         }
-        let successor_payer = successor.payer();
         forward::forward_money(self.0, successor_payer, &target, options).await?;
-        let is_inherited = forward::complete_inheritance(self.0.payer(), successor_payer).await?;
-        let unsaved_id_count = forward::save_inherited_ids(successor_payer, options).await?;
-        let is_paid_elsewhere = |payment: &Payment| {
-            payment.address().is_some()
-                && !is_paid_to(payment, successor)
-                && !is_paid_to(payment, self.0)
-        };
-        let moved = (self.sum_moved_amounts(|payment| is_paid_to(payment, successor))).await?;
-        Ok(MoveReport {
-            moved,
-            has_moved: is_inherited && (moved.0 > 0 || unsaved_id_count == 0),
-            moved_elsewhere: self.sum_moved_amounts(is_paid_elsewhere).await?,
-            unsaved_id_count,
-        })
+        let is_inherited = forward::complete_inheritance(payer, successor_payer).await?;
+        forward::save_inherited_ids(successor_payer, options).await?;
+        report::read_report(payer, successor_payer, is_inherited).await
     }
 
-    /// Returns the standing requests and addresses whose payers need a new one, as of the last sync.
-    pub async fn list_income_sources(&self) -> Result<Vec<IncomeSource>> {
-        (self
-            .0
-            .payer()
+    /// Returns what other copies have taken as of the last sync, also before this directory has moved.
+    pub async fn read_outflow(&self, successor: Option<&Wallet>) -> Result<MoveOutflow> {
+        let successor = successor.map(|wallet| Arc::clone(&wallet.context().account));
+        let read = move |store: &Store| report::read_outflow(store, successor.as_deref());
+        self.0.context().read_store(read).await
+    }
+
+    /// Rule MOVE-5: states, for one fee, that no wallet will complete a move to this one that has not
+    /// ended, so that every copy pays ids and invoices again. Tells whether the ledger has the statement.
+    pub async fn close_incomplete_moves(&self, options: &PaymentOptions) -> Result<bool> {
+        let payer = self.0.payer();
+        payer.context.account.check_not_till()?;
+        payer.get_spending_key()?;
+        forward::sync_past_fence(payer, options).await?;
+        (payer
             .context
-            .read_store(sources::list_income_sources))
-        .await
-    }
-
-    /// Returns the payrolls with a refunded or unsent wage, as of the last sync. Neither wallet continues
-    /// them after a move, so the successor must pay those wages, and no others, under a new id.
-    pub async fn list_unfinished_payrolls(&self) -> Result<BTreeSet<PaymentId>> {
-        (self.0.payer().context.read_store(list_unfinished_payrolls)).await
-    }
-
-    /// Compares the wages that were refunded to this wallet with the payments of `successor`, as of the
-    /// last sync of each.
-    pub async fn list_refunded_wages(&self, successor: &Wallet) -> Result<RefundedWages> {
-        wages::list_refunded_wages(self.0.payer(), successor.payer()).await
+            .write_store(|store| store.close_incomplete_moves()))
+        .await?;
+        Ok(forward::save_inherited_ids(payer, options).await? == 0)
     }
 
     /// Rule MOVE-6: states that neither this directory nor a new till will be given an order id of a
@@ -243,19 +218,6 @@ impl Moves<'_> {
     pub async fn close_inherited_orders(&self) -> Result<()> {
         let context = &self.0.payer().context;
         (context.write_store(|store| store.close_inherited_orders())).await
-    }
-
-    async fn sum_moved_amounts(&self, is_counted: impl Fn(&Payment) -> bool) -> Result<Amount> {
-        let payments = self
-            .0
-            .payer()
-            .context
-            .read_store(|store| store.list_move_payments());
-        let amounts = (payments.await?.into_iter())
-            .map(|(_, payment)| payment)
-            .filter(|payment| payment.status == PaymentStatus::Settled && is_counted(payment))
-            .map(|payment| payment.amount);
-        Ok(Amount(amounts.sum()))
     }
 
     async fn find_successor(&self, wallet: &Wallet) -> Result<Option<Successor>> {
@@ -269,35 +231,10 @@ impl Moves<'_> {
     }
 }
 
-fn is_paid_to(payment: &Payment, wallet: &Wallet) -> bool {
-    (payment.address()).is_some_and(|address| wallet.payer().context.account.owns_address(address))
-}
-
 fn build_moved_successor_error() -> WalletError {
     WalletError::from_invalid_argument(
         "the new wallet has itself moved; move this wallet to the newest one",
     )
-}
-
-fn list_unfinished_payrolls(store: &Store) -> Result<BTreeSet<PaymentId>> {
-    let mut wages = store.list_payments()?;
-    wages.retain(Payment::is_wage);
-    let mut unfinished_ids = BTreeSet::from_iter(
-        store
-            .list_unpaid_wages()?
-            .into_iter()
-            .map(|(wage, _)| wage.id),
-    );
-    for id in BTreeSet::from_iter(wages.into_iter().map(|wage| wage.id)) {
-        let state = store.read_payroll_state(&id, false)?;
-        if matches!(
-            state,
-            Some(PaymentState::Incomplete | PaymentState::Conflict)
-        ) {
-            unfinished_ids.insert(id);
-        }
-    }
-    Ok(unfinished_ids)
 }
 
 fn derive_mnemonic(payer: &Payer, shard: ShardId, first_day: u16) -> Result<Mnemonic> {

@@ -14,7 +14,7 @@ use crate::{
 
 /// The wages that a moved wallet owed at its move.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct RefundedWages {
+pub(super) struct RefundedWages {
     /// The successor has not paid the amount of these to their address.
     pub unpaid: Vec<UnpaidWage>,
     pub repaid: Vec<RepaidWage>,

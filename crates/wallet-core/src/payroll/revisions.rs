@@ -21,6 +21,12 @@ pub(super) fn select_revision(
     amends_revision: Option<u32>,
 ) -> Result<Option<Revision>> {
     let history = &matching.history;
+    // A cancellation that came after the last wage has stopped nothing of this file.
+    let is_paid =
+        || history.compute_state(store.account) == PaymentState::Stored(PaymentStatus::Settled);
+    if history.is_cancelled && is_paid() && has_newest_wages(store, file, matching) {
+        return Ok(None);
+    }
     check_not_cancelled(history)?;
     // Rule LOCK-7: the cancellation of an invoice's default id spends no lock of that id.
     if history.is_single_payment() || find_lock_id(&file.id) != file.id {
@@ -64,7 +70,9 @@ pub(super) fn select_revision(
 
 pub(super) fn check_not_cancelled(history: &PayrollHistory) -> Result<()> {
     match history.is_cancelled {
-        true => Err(WalletError::PaymentCancelled),
+        true => Err(WalletError::PayrollCancelled {
+            paid_count: history.wages.iter().filter(|wage| wage.is_paid()).count(),
+        }),
         false => Ok(()),
     }
 }

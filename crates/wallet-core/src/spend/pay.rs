@@ -36,7 +36,8 @@ pub struct PaymentOutcome {
     pub receipt: Option<ReceiptNumber>,
     pub finality: Finality,
     /// Whether another call, of any copy, has built the live transaction that pays the one private
-    /// payee, so that this call has paid nothing. It is false for every other payment.
+    /// payee, so that this call has paid nothing. It is exact for a refund. It is false for a payment
+    /// without an output, and can be if two calls build one output with a return address (rule RETURN-1).
     pub is_repeated: bool,
 }
 

@@ -5,7 +5,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use borsh::BorshDeserialize;
 use shardnote_protocol::{
     address::Address,
     builder::PlannedOutput,
@@ -17,15 +16,19 @@ use shardnote_protocol::{
     till::TillSecret,
 };
 
-use super::{MoveState, Predecessor, Store, sql::Blob};
+use super::{
+    MoveState, Predecessor, Store, predecessors::PredecessorTag, sql::Blob,
+    undecided_ids::UndecidedId,
+};
 use crate::{
     error::{Result, WalletError},
+    intent::IntentState,
     order_tag::{
-        derive_id_diversifier, derive_invoice_payment_id, derive_order_id, get_order_tag,
+        OrderTag, derive_id_diversifier, derive_invoice_payment_id, derive_order_id, get_order_tag,
         has_terms_marker,
     },
     plan::Operation,
-    status::{Direction, PaymentKind},
+    status::{Direction, PaymentKind, PaymentStatus},
 };
 
 /// The part index in the payer record of an output whose memo lists digests.
@@ -34,11 +37,13 @@ const INHERITANCE_PART_INDEX: u32 = u32::MAX - 3;
 const ORDER_KEY_PART_INDEX: u32 = u32::MAX - 4;
 /// The part index in the payer record of an output whose memo starts with a [`Predecessor`].
 const PREDECESSOR_PART_INDEX: u32 = u32::MAX - 5;
+/// The part index in the payer record of an output whose memo lists [`UndecidedId`]s.
+const UNDECIDED_PART_INDEX: u32 = u32::MAX - 8;
 const DIGEST_LENGTH: usize = 8;
 const DIGESTS_PER_MEMO: usize = size_of::<Memo>() / DIGEST_LENGTH;
 
 /// It has no key, so that a successor can pass it on to its own.
-type IdDigest = [u8; DIGEST_LENGTH];
+pub(super) type IdDigest = [u8; DIGEST_LENGTH];
 
 /// The diversifier key of a predecessor or its till. The ledger shows only the tag of a paid order, which derives
 /// from this key and the order's id.
@@ -46,7 +51,14 @@ type OrderKey = [u8; 32];
 
 /// What a wallet passes on to its successor.
 pub(crate) struct Inheritance {
+    /// That of the wallet itself.
+    tag: PredecessorTag,
+    /// What is paid or cancelled for good.
     digests: BTreeSet<IdDigest>,
+    /// What the wallet has pending or in transit.
+    undecided_digests: BTreeSet<IdDigest>,
+    /// What its own predecessors had.
+    earlier_undecided_ids: Vec<UndecidedId>,
     order_keys: BTreeSet<OrderKey>,
     predecessors: Vec<Predecessor>,
 }
@@ -56,9 +68,11 @@ fn compute_id_digest(id: &PaymentId) -> IdDigest {
     *digest.0.first_chunk().expect("a digest has 32 bytes")
 }
 
-/// Rule REQ-1: an address without a terms marker shares its invoice with the others of its order.
+/// Rule REQ-1: an address without a terms marker shares its invoice with the others of its order. The
+/// default requests of all light wallets have one order tag, and belong to no order.
 fn compute_invoice_digest(address: &Address) -> IdDigest {
-    compute_id_digest(&match has_terms_marker(address) {
+    let is_default_request = get_order_tag(&address.diversifier) == OrderTag::default();
+    compute_id_digest(&match has_terms_marker(address) || is_default_request {
         true => derive_invoice_payment_id(address),
         false => derive_order_id(address),
     })
@@ -97,6 +111,7 @@ impl Store<'_> {
             let keys = TillSecret::derive(&account.viewing_key, till.index).derive_local_keys();
             (till.owner.to_bytes(), keys.viewing_key().diversifier_key)
         }));
+        let mut undecided_digests = BTreeSet::new();
         for payment in self.list_payments()? {
             if payment.direction == Direction::Incoming {
                 if let Some(address) = payment.address() {
@@ -109,17 +124,24 @@ impl Store<'_> {
                 continue;
             }
             if payment.kind == PaymentKind::Sweep
-                || !payment.status.is_live()
                 || MoveState::from_payment_id(self.account, &payment.id).is_some()
             {
                 continue;
             }
-            digests.extend(payment.address().map(compute_invoice_digest));
-            digests.insert(compute_id_digest(
+            let set = match IntentState::from_attempts(std::slice::from_ref(&payment)) {
+                state if state.is_due() => continue,
+                IntentState::Attempted(PaymentStatus::Settled) => &mut digests,
+                _ => &mut undecided_digests,
+            };
+            set.extend(payment.address().map(compute_invoice_digest));
+            set.insert(compute_id_digest(
                 &payment.cancelled_id().unwrap_or(payment.id),
             ));
         }
         Ok(Inheritance {
+            tag: Predecessor::from_account(account).tag,
+            undecided_digests: &undecided_digests - &digests,
+            earlier_undecided_ids: self.list_undecided_ids(false)?,
             digests,
             order_keys,
             predecessors: self.list_predecessors(false)?,
@@ -131,10 +153,27 @@ impl Store<'_> {
         self.sql.query_rows(sql, &[], |row| row.get_blob(0))
     }
 
-    pub(crate) fn insert_inheritance(&self, inheritance: &Inheritance) -> Result<()> {
-        for &predecessor in &inheritance.predecessors {
-            self.write_predecessor(predecessor, false)?;
-        }
+    /// Like [`Self::insert_inheritance`], and releases what its wallet no longer has in transit. That
+    /// wallet must have passed a fence before `inheritance` was read.
+    pub(crate) fn replace_inheritance(
+        &self,
+        inheritance: &Inheritance,
+        state: MoveState,
+    ) -> Result<()> {
+        self.release_undecided_ids(inheritance.tag)?;
+        self.insert_inheritance(inheritance, state)
+    }
+
+    /// Adds refusals, and removes none of its wallet. `state` is that of the move to this wallet.
+    pub(crate) fn insert_inheritance(
+        &self,
+        inheritance: &Inheritance,
+        state: MoveState,
+    ) -> Result<()> {
+        let shares_mnemonic = state.derived_first_day.is_some();
+        self.inherit_predecessors(inheritance.tag, &inheritance.predecessors, shares_mnemonic)?;
+        self.inherit_undecided_ids(&inheritance.earlier_undecided_ids)?;
+        self.insert_undecided_ids(inheritance.tag, &inheritance.undecided_digests)?;
         for key in &inheritance.order_keys {
             let sql = "INSERT OR IGNORE INTO inherited_order_keys VALUES (?1, 0)";
             self.sql.execute_statement(sql, &[&Blob(key)])?;
@@ -149,6 +188,7 @@ impl Store<'_> {
         self.sql.query_total(
             "SELECT (SELECT COUNT(*) FROM inherited_ids WHERE NOT is_saved)
                   + (SELECT COUNT(*) FROM inherited_order_keys WHERE NOT is_saved)
+                  + (SELECT COUNT(*) FROM undecided_ids WHERE is_undecided != is_saved_as_undecided)
                   + (SELECT COUNT(*) FROM predecessors WHERE NOT is_saved)",
         )
     }
@@ -176,11 +216,13 @@ impl Store<'_> {
         let key_outputs = (keys.iter()).map(|key| plan_output(ORDER_KEY_PART_INDEX, key));
         let digest_outputs = (digests.chunks(DIGESTS_PER_MEMO))
             .map(|digests| plan_output(INHERITANCE_PART_INDEX, digests.as_flattened()));
-        let predecessor_outputs = (self.list_predecessors(true)?.into_iter()).map(|predecessor| {
-            let bytes = borsh::to_vec(&predecessor).expect("a vector accepts every write");
-            plan_output(PREDECESSOR_PART_INDEX, &bytes)
-        });
-        let outputs = key_outputs.chain(digest_outputs).chain(predecessor_outputs);
+        // A release follows the digest of a payment that has arrived.
+        let undecided_outputs = (self.encode_undecided_records()?.into_iter())
+            .map(|record| plan_output(UNDECIDED_PART_INDEX, &record));
+        let predecessor_outputs = (self.list_predecessors(true)?.into_iter())
+            .map(|predecessor| plan_output(PREDECESSOR_PART_INDEX, &predecessor.encode_record()));
+        let outputs =
+            (key_outputs.chain(digest_outputs).chain(undecided_outputs)).chain(predecessor_outputs);
         Ok(outputs.take(Operation::MAX_OUTPUT_COUNT).collect())
     }
 
@@ -202,11 +244,11 @@ impl Store<'_> {
                     .filter(|&digest| *digest != IdDigest::default()))
                 .try_for_each(|digest| self.sql.execute_statement(sql, &[&Blob(digest)]))
             }
-            (OutputRole::Padding, PREDECESSOR_PART_INDEX) => {
-                Predecessor::deserialize(&mut memo.as_slice()).map_or(Ok(()), |predecessor| {
+            (OutputRole::Padding, UNDECIDED_PART_INDEX) => self.apply_undecided_record(memo),
+            (OutputRole::Padding, PREDECESSOR_PART_INDEX) => Predecessor::decode_record(memo)
+                .map_or(Ok(()), |predecessor| {
                     self.write_predecessor(predecessor, true)
-                })
-            }
+                }),
             _ => Ok(()),
         }
     }
@@ -230,7 +272,13 @@ impl Store<'_> {
 
     /// Tells whether a predecessor has paid `address`, or another address with its order tag.
     pub(crate) fn is_payee_inherited(&self, address: &Address) -> Result<bool> {
-        self.is_inherited(compute_invoice_digest(address))
+        let digest = compute_invoice_digest(address);
+        // Release 0.4.0 saved one digest for all default requests of a shard.
+        let old_digest =
+            (!has_terms_marker(address)).then(|| compute_id_digest(&derive_order_id(address)));
+        Ok(self.is_inherited(digest)?
+            || self.is_undecided(digest)?
+            || old_digest.map_or(Ok(false), |digest| self.is_inherited(digest))?)
     }
 
     /// Fails if a predecessor of either kind is known to have issued the order `id`.
@@ -252,6 +300,7 @@ impl Store<'_> {
     fn check_not_inherited(&self, digest: IdDigest) -> Result<()> {
         match self.is_inherited(digest)? {
             true => Err(WalletError::InheritedId),
+            false if self.is_undecided(digest)? => Err(WalletError::InheritedIdInTransit),
             false => Ok(()),
         }
     }

@@ -34,6 +34,7 @@ pub mod sql;
 mod successor;
 mod tags;
 mod tills;
+mod undecided_ids;
 mod wages;
 
 pub(crate) use self::{

@@ -1,5 +1,7 @@
 //! Rule LOCK-10: the ids of the payrolls without a chosen one, and their registrations.
 
+use std::collections::BTreeSet;
+
 use shardnote_protocol::{digest::Digest, text::PaymentId};
 
 use super::{Store, sql::Blob};
@@ -51,6 +53,20 @@ impl Store<'_> {
             (derive_registration_id(&payroll_id) == Some(id)).then_some(payroll_id)
         });
         Ok(ids.collect())
+    }
+
+    /// Returns the ids of the payrolls of which the ledger has a registration, a revision or a wage.
+    pub(crate) fn list_started_payrolls(&self) -> Result<BTreeSet<PaymentId>> {
+        let ids = self.sql.query_rows(
+            "SELECT id FROM payroll_revisions UNION
+             SELECT id FROM payments WHERE id IS NOT NULL AND part_index > 0 AND status != 'failed'",
+            &[],
+            |row| row.get_blob(0),
+        )?;
+        Ok(ids
+            .into_iter()
+            .chain(self.list_registered_payrolls()?)
+            .collect())
     }
 
     /// Returns the saved sweeps whose id starts with `prefix`, oldest first.

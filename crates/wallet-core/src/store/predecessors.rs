@@ -3,7 +3,6 @@
 //! The forwarded money names its predecessor, so every copy that can spend it knows of the move. The
 //! successor's last record then states that the ledger has all digests of that predecessor.
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use shardnote_protocol::{
     digest::derive_secret,
     text::{Memo, PaymentId},
@@ -18,12 +17,17 @@ use crate::{
 
 const FORWARDING_MEMO_PREFIX: &str = "From your old wallet ";
 
-type PredecessorTag = [u8; 4];
+/// The byte that follows the tag in the record of a predecessor. Release 0.4.0 wrote 0 for an incomplete
+/// one, also after a forged memo, so that value is ignored.
+const INHERITED_RECORD: u8 = 1;
+const INCOMPLETE_RECORD: u8 = 2;
+
+pub(super) type PredecessorTag = [u8; 4];
 
 /// A wallet that has moved to this one, directly or through others.
-#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy)]
 pub(crate) struct Predecessor {
-    tag: PredecessorTag,
+    pub(super) tag: PredecessorTag,
     /// Whether the successor has all its digests.
     is_inherited: bool,
 }
@@ -38,13 +42,32 @@ impl Predecessor {
         }
     }
 
-    /// Returns the memo of the money that is forwarded to `successor`. Without its MAC, any payer could
-    /// make `successor` wait for the end of a move.
-    pub fn format_forwarding_memo(self, successor: &Account) -> Memo {
-        let parts = [&successor.viewing_key.outgoing_key[..], &self.tag];
-        let mac = derive_secret::<8>("shardnote 4 forwarding memo", &parts);
+    pub(super) fn encode_record(self) -> Vec<u8> {
+        let state = match self.is_inherited {
+            true => INHERITED_RECORD,
+            false => INCOMPLETE_RECORD,
+        };
+        [&self.tag[..], &[state]].concat()
+    }
+
+    pub(super) fn decode_record(bytes: &[u8]) -> Option<Self> {
+        let (&tag, rest) = bytes.split_first_chunk()?;
+        let is_inherited = match *rest.first()? {
+            INHERITED_RECORD => true,
+            INCOMPLETE_RECORD => false,
+            _ => return None,
+        };
+        Some(Self { tag, is_inherited })
+    }
+
+    /// Returns the memo of the money that is forwarded to `successor`, unless that is view-only. Its MAC
+    /// needs the successor's mnemonic, so nobody else can make it wait for the end of a move.
+    pub fn format_forwarding_memo(self, successor: &Account) -> Option<Memo> {
+        let parts = [&successor.forwarding_key.as_ref()?[..], &self.tag];
+        let mac = derive_secret::<8>("shardnote 5 forwarding memo", &parts);
         let (tag, mac) = (hex::encode(self.tag), hex::encode(*mac));
-        (format!("{FORWARDING_MEMO_PREFIX}{tag}{mac}").parse()).expect("45 bytes fit a memo")
+        let memo = format!("{FORWARDING_MEMO_PREFIX}{tag}{mac}");
+        Some(memo.parse().expect("45 bytes fit a memo"))
     }
 
     fn from_forwarding_memo(memo: &Memo, successor: &Account) -> Option<Self> {
@@ -55,7 +78,7 @@ impl Predecessor {
             tag,
             is_inherited: false,
         };
-        (predecessor.format_forwarding_memo(successor) == *memo).then_some(predecessor)
+        (predecessor.format_forwarding_memo(successor)? == *memo).then_some(predecessor)
     }
 }
 
@@ -105,6 +128,31 @@ impl Store<'_> {
             true => Err(WalletError::MoveIncomplete),
             false => Ok(()),
         }
+    }
+
+    /// Ends the refusals of [`Self::check_inheritance_complete`], on every copy once the rows are saved.
+    pub(crate) fn close_incomplete_moves(&self) -> Result<()> {
+        let sql = "UPDATE predecessors SET is_inherited = 1, is_saved = 0 WHERE NOT is_inherited";
+        self.sql.execute_statement(sql, &[])
+    }
+
+    /// Rule MOVE-5: records the `earlier_wallets` of `predecessor`. A thief of that wallet can write such
+    /// rows, so after the end of its move it adds one only if `shares_mnemonic`.
+    pub(super) fn inherit_predecessors(
+        &self,
+        predecessor: PredecessorTag,
+        earlier_wallets: &[Predecessor],
+        shares_mnemonic: bool,
+    ) -> Result<()> {
+        let known = self.list_predecessors(false)?;
+        let has_move_ended = (known.iter()).any(|row| row.tag == predecessor && row.is_inherited);
+        for &earlier in earlier_wallets {
+            if shares_mnemonic || !has_move_ended || known.iter().any(|row| row.tag == earlier.tag)
+            {
+                self.write_predecessor(earlier, false)?;
+            }
+        }
+        Ok(())
     }
 
     /// Like [`Self::check_id_ownership`], for an id that was not just generated.

@@ -127,6 +127,7 @@ impl Store<'_> {
             }
             payment.timestamp_ms = anchor_timestamp_ms;
             self.insert_payment(&payment, Some(reservation.id), None)?;
+            self.record_local_payment(&payment.id)?;
             let signature = transaction.authorization.signature;
             self.update_intent(&payment.id, |intent| {
                 intent.is_withdrawn = false;

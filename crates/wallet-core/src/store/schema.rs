@@ -69,6 +69,10 @@ const MIGRATIONS: &[Migration] = &[
         fill_book_entries(sql)?;
         Ok(())
     },
+    |sql| {
+        sql.run_script(include_str!("schema_undecided.sql"))?;
+        Ok(())
+    },
 ];
 const SCHEMA_VERSION: u32 = MIGRATIONS.len() as u32;
 

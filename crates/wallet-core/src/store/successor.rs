@@ -15,6 +15,7 @@ use crate::{
     account::Account,
     error::{Result, WalletError},
     payment::Payment,
+    status::Direction,
 };
 
 /// Makes the ids of one move differ.
@@ -67,10 +68,39 @@ impl Store<'_> {
     }
 
     pub(crate) fn write_successor(&self, successor: &Successor) -> Result<()> {
-        (self.sql).execute_statement(
-            "REPLACE INTO successor VALUES (0, ?1, 1)",
-            &[&Blob(successor)],
-        )
+        let sql = "REPLACE INTO successor VALUES (0, ?1, 1, NULL)";
+        self.sql.execute_statement(sql, &[&Blob(successor)])?;
+        self.record_move_start()
+    }
+
+    /// Records which payments the user can have seen before the move, unless an earlier call has.
+    pub(crate) fn record_move_start(&self) -> Result<()> {
+        if self.read_move_start_height()?.is_some() {
+            return Ok(());
+        }
+        // A light wallet knows its own transactions without a sync.
+        let payments = self.list_payments()?.into_iter();
+        let own_payments = payments.filter(|payment| payment.direction != Direction::Incoming);
+        let height = (own_payments.filter_map(|payment| payment.height))
+            .fold(self.read_synced_block()?.height, u64::max);
+        (self.sql).execute_statement("UPDATE successor SET start_height = ?1", &[&height])?;
+        let sql = "INSERT OR IGNORE INTO local_payments SELECT id FROM payments WHERE status = 'pending' AND id IS NOT NULL";
+        self.sql.execute_statement(sql, &[])
+    }
+
+    pub(crate) fn read_move_start_height(&self) -> Result<Option<u64>> {
+        let sql = "SELECT start_height FROM successor WHERE start_height IS NOT NULL";
+        self.sql.query_first_row(sql, &[], |row| row.get(0))
+    }
+
+    /// Records that this directory pays `id`, if it has started a move.
+    pub(super) fn record_local_payment(&self, id: &PaymentId) -> Result<()> {
+        let sql = "INSERT OR IGNORE INTO local_payments SELECT ?1 FROM successor";
+        self.sql.execute_statement(sql, &[&Blob(id)])
+    }
+
+    pub(crate) fn is_local_payment(&self, id: &PaymentId) -> Result<bool> {
+        (self.sql).has_row("SELECT 1 FROM local_payments WHERE id = ?1", &[&Blob(id)])
     }
 
     /// An inactive successor stays the payee of the next move, but the wallet has not moved.

@@ -342,7 +342,7 @@ async fn payroll_is_cancelled_once_every_lane_has_its_barrier() {
     for revision in [None, Some(1)] {
         let error = run_file(&restored, &payroll.wages, revision).await;
         assert!(
-            matches!(error, Err(WalletError::PaymentCancelled)),
+            matches!(error, Err(WalletError::PayrollCancelled { .. })),
             "{error:?}"
         );
     }

@@ -1,0 +1,337 @@
+//! Rules MOVE-4 and MOVE-5: what a successor takes for paid, and what a thief can and cannot do to it.
+
+use shardnote_protocol::{
+    chain::ChainId,
+    digest::derive_secret,
+    keys::WalletKind,
+    request::{PaymentUri, RequestKind},
+};
+use shardnote_wallet_core::{
+    Operation, PartSelector, PaymentOptions, PaymentRequest, PaymentState, PaymentStatus, Wage,
+    WaitTarget,
+};
+
+use crate::{
+    harness::*,
+    moves::{
+        build_wages, continue_move, derive_successor, fetch_balance, restore_device, start_move,
+        try_payment,
+    },
+};
+
+const KINDS: [WalletKind; 2] = [WalletKind::Scan, WalletKind::Light];
+
+/// Returns the successor of `old`, which has a new mnemonic.
+async fn move_wallet(old: &Device, kind: WalletKind) -> Device {
+    let new = old.world.create_wallet_of_kind(kind).await;
+    start_move(old, &new).await;
+    continue_move(old, &new).await;
+    new
+}
+
+/// Kills a move of a wallet that no other call uses, once its money is on the ledger.
+async fn interrupt_move(old: &Device, new: &Device) {
+    start_move(old, new).await;
+    let (old_process, new_process) = (old.open_again(), new.open_again());
+    let wait_until_forwarded = async {
+        while old.get_balance().await.unwrap() != Default::default() {
+            tokio::time::sleep(EPOCH / 100).await;
+        }
+    };
+    tokio::select! {
+        _ = continue_move(&old_process, &new_process) => panic!("the move was not killed"),
+        () = wait_until_forwarded => {}
+    }
+    old.world.wait_for_epochs(3).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn successor_refuses_a_payroll_whose_marks_were_refunded() {
+    for kind in KINDS {
+        let (world, options) = (World::start().await, build_options(WaitTarget::Settled));
+        let old = world.create_funded_wallet_of(kind, 100).await;
+        let (id, wages) = ("january".parse().unwrap(), build_wages(&world, 1));
+        world.start_refunds(REMOTE_SHARD).await;
+        let plan = old
+            .plan_payroll(Some(id), wages.clone(), &options)
+            .await
+            .unwrap();
+        old.run_payroll(&plan, &options).await.unwrap();
+        let id = plan.id.clone();
+        drop(plan);
+        old.mark_wage_paid(&id, PartSelector::Only, &options)
+            .await
+            .unwrap();
+        world.wait_for_epochs(3).await;
+        old.sync().await.unwrap();
+        assert_eq!(old.read_status("january").await, PaymentStatus::Refunded);
+        let new = move_wallet(&old, kind).await;
+        for copy in [&new, &restore_device(&new).await] {
+            let refusal = copy
+                .plan_payroll(Some(id.clone()), wages.clone(), &options)
+                .await;
+            assert_eq!(refusal.unwrap_err().code(), "inherited_id");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn successor_pays_an_invoice_that_was_refunded_before_the_old_wallet_synced() {
+    for kind in KINDS {
+        let world = World::start().await;
+        let old = world.create_funded_wallet_of(kind, 100).await;
+        let invoice = PaymentUri {
+            kind: RequestKind::Invoice,
+            ..world.create_payee(REMOTE_SHARD)
+        };
+        world.start_refunds(REMOTE_SHARD).await;
+        let operation = Operation::Private(vec![invoice.plan_output(5)]);
+        let request = PaymentRequest::from_command("lunch".parse().ok(), operation);
+        let outcome = old.pay(&request, &build_options(WaitTarget::Saved)).await;
+        assert_eq!(outcome.unwrap().status, PaymentStatus::Saved);
+        world.wait_for_epochs(3).await;
+        world.cut_off_chains(&[]);
+        world.wait_for_epochs(6).await;
+        let new = move_wallet(&old, kind).await;
+        assert_eq!(try_payment(&new, "lunch", &invoice).await, "settled");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn move_ends_while_a_payment_is_in_transit_and_a_later_one_decides_its_id() {
+    // The outage that holds the payment, its outcome, and the result of its id in a successor afterwards.
+    let rows = [
+        (
+            ChainId::Shard(REMOTE_SHARD),
+            PaymentStatus::Settled,
+            "inherited_id",
+        ),
+        (ChainId::Root, PaymentStatus::Refunded, "settled"),
+    ];
+    for (kind, (chain, outcome, expected_result)) in KINDS
+        .into_iter()
+        .flat_map(|kind| rows.map(|row| (kind, row)))
+    {
+        let world = World::start().await;
+        let old = world.create_funded_wallet_of(kind, 100).await;
+        let member = world.create_payee(HOME_SHARD);
+        world.cut_off_chains(&[chain]);
+        old.submit_and_exit("rent", REMOTE_SHARD, 10).await;
+        let new = world.create_wallet_of_kind(kind).await;
+        start_move(&old, &new).await;
+        let report = continue_move(&old, &new).await;
+        assert_eq!((report.has_moved, report.unsaved_id_count), (true, 0));
+        assert_eq!(report.ids_in_transit, ["rent"]);
+        let copy = restore_device(&new).await;
+        assert_eq!(try_payment(&copy, "rent", &member).await, "inherited_id");
+        assert_eq!(try_payment(&copy, "taxi", &member).await, "settled");
+
+        world.wait_for_epochs(15).await;
+        world.cut_off_chains(&[]);
+        world.wait_for_epochs(6).await;
+        assert!(continue_move(&old, &new).await.ids_in_transit.is_empty());
+        assert_eq!(old.read_status("rent").await, outcome, "{kind:?} {chain}");
+        for copy in [&restore_device(&new).await, &copy] {
+            copy.sync().await.unwrap();
+            assert_eq!(try_payment(copy, "rent", &member).await, expected_result);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_income_is_forwarded_to_a_successor_that_another_copy_has_abandoned() {
+    for kind in KINDS {
+        let world = World::start().await;
+        let first = world.create_funded_wallet_of(kind, 100).await;
+        let employer = world.create_funded_wallet_of(kind, 100).await;
+        let request = first.issue_request(RequestKind::Standing).await;
+        let second = move_wallet(&first, kind).await;
+        move_wallet(&restore_device(&second).await, kind).await;
+        assert_eq!(try_payment(&employer, "wage", &request).await, "settled");
+        let refusal = first
+            .moves()
+            .continue_move(&second, &PaymentOptions::default())
+            .await;
+        assert_eq!(refusal.unwrap_err().code(), "invalid_argument");
+        assert_eq!(fetch_balance(&first).await, 5);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn payroll_that_is_killed_at_any_time_is_finished_or_stops_a_move() {
+    let world = World::start().await;
+    let (wages, options) = (build_wages(&world, 20), PaymentOptions::default());
+    let mut unsent_count = 0;
+    for kill_index in 1..6 {
+        let old = world.create_funded_wallet_of(WalletKind::Scan, 1000).await;
+        let plan = old
+            .plan_payroll("january".parse().ok(), wages.clone(), &options)
+            .await
+            .unwrap();
+        let run = old.run_payroll(&plan, &options);
+        tokio::time::timeout(EPOCH * 2 / 5 * kill_index, run)
+            .await
+            .ok();
+        let id = plan.id.clone();
+        drop(plan);
+        world.wait_for_epochs(4).await;
+        old.sync().await.unwrap();
+        let (state, parts) = old.read_payment(&id).await.unwrap();
+        let is_incomplete = state == PaymentState::Incomplete;
+        unsent_count += usize::from(is_incomplete && parts.is_empty());
+        assert_eq!(
+            derive_successor(&old, REMOTE_SHARD).await.is_err(),
+            is_incomplete,
+            "{state}"
+        );
+    }
+    assert!(unsent_count > 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn report_lists_what_a_thief_takes_before_and_after_the_move() {
+    for kind in KINDS {
+        let world = World::start().await;
+        let stolen = world.create_funded_wallet_of(kind, 100).await;
+        let employer = world.create_funded_wallet_of(kind, 100).await;
+        let request = stolen.issue_request(RequestKind::Standing).await;
+        stolen.pay_member("rent", HOME_SHARD, 10).await;
+        let old = restore_device(&stolen).await;
+        stolen.pay_member("theft", HOME_SHARD, 40).await;
+        let new = move_wallet(&old, kind).await;
+        assert_eq!(try_payment(&employer, "wage", &request).await, "settled");
+        move_wallet(&stolen, kind).await;
+        let outflow = continue_move(&old, &new).await.outflow;
+        assert_eq!(
+            (outflow.paid_elsewhere.0, outflow.moved_elsewhere.0),
+            (40, 5 - FEE)
+        );
+        let payments = outflow
+            .other_payments
+            .iter()
+            .map(|payment| (payment.amount.0, payment.is_move));
+        assert_eq!(Vec::from_iter(payments), [(40, false), (5 - FEE, true)]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn memo_from_a_holder_of_the_viewing_key_restricts_nothing() {
+    for kind in KINDS {
+        let world = World::start().await;
+        let wallet = world.create_funded_wallet_of(kind, 100).await;
+        let (attacker, tag) = (world.create_funded_wallet_of(kind, 100).await, [1, 2, 3, 4]);
+        for context in ["shardnote 4 forwarding memo", "shardnote 5 forwarding memo"] {
+            let mac = derive_secret::<8>(context, &[&wallet.viewing_key().outgoing_key, &tag]);
+            let mut output = wallet
+                .issue_request(RequestKind::Standing)
+                .await
+                .plan_output(1);
+            let mac = u64::from_be_bytes(*mac);
+            output.memo = format!("From your old wallet 01020304{mac:016x}")
+                .parse()
+                .unwrap();
+            let request = PaymentRequest::new(Operation::Private(vec![output]));
+            attacker
+                .pay(&request, &PaymentOptions::default())
+                .await
+                .unwrap();
+        }
+        assert_eq!(fetch_balance(&wallet).await, 102);
+        assert_eq!(
+            try_payment(&wallet, "rent", &world.create_payee(HOME_SHARD)).await,
+            "settled"
+        );
+    }
+}
+
+/// The thief interrupts a real move into the stolen wallet.
+#[tokio::test(start_paused = true)]
+async fn thief_cannot_block_a_successor_for_good() {
+    for (kind, is_before_move) in [
+        (WalletKind::Scan, true),
+        (WalletKind::Light, true),
+        (WalletKind::Scan, false),
+    ] {
+        let world = World::start().await;
+        let old = world.create_funded_wallet_of(kind, 100).await;
+        let (stolen, thief) = (
+            old.copy_database(),
+            world.create_funded_wallet_of(kind, 10).await,
+        );
+        let (new, member) = (
+            world.create_wallet_of_kind(kind).await,
+            world.create_payee(HOME_SHARD),
+        );
+        if !is_before_move {
+            start_move(&old, &new).await;
+            continue_move(&old, &new).await;
+            // The state that such a move leaves, which a thief's own program can also write.
+            let block = |store: &shardnote_wallet_core::store::Store| {
+                (store.sql).run_script("INSERT INTO predecessors VALUES (x'0101020304', 0, 1, 0)")
+            };
+            old.context.write_store(block).await.unwrap();
+        } else {
+            interrupt_move(&thief, &stolen).await;
+            start_move(&old, &new).await;
+        }
+        assert_eq!(
+            continue_move(&old, &new).await.has_incomplete_move,
+            is_before_move
+        );
+        let copy = restore_device(&new).await;
+        if is_before_move {
+            assert_eq!(try_payment(&copy, "rent", &member).await, "move_incomplete");
+            assert!(
+                new.moves()
+                    .close_incomplete_moves(&PaymentOptions::default())
+                    .await
+                    .unwrap()
+            );
+            assert!(!continue_move(&old, &new).await.has_incomplete_move);
+            copy.sync().await.unwrap();
+        }
+        assert_eq!(try_payment(&copy, "rent", &member).await, "settled");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn clear_balance_that_cannot_be_forwarded_does_not_end_the_wallet() {
+    let world = World::start().await;
+    let old = world
+        .create_funded_wallet_of(WalletKind::Scan, 3 * FEE)
+        .await;
+    let unshield = PaymentRequest::new(Operation::Unshield { amount: 2 * FEE });
+    old.pay(&unshield, &PaymentOptions::default())
+        .await
+        .unwrap();
+    let new = world.create_wallet().await;
+    start_move(&old, &new).await;
+    assert!(!continue_move(&old, &new).await.has_moved);
+    assert_eq!(old.moves().read_state().await.unwrap(), None);
+}
+
+#[tokio::test(start_paused = true)]
+async fn default_request_of_one_light_wallet_is_no_payee_of_another() {
+    let (world, options) = (World::start().await, PaymentOptions::default());
+    let old = world.create_funded_wallet(100).await;
+    let mut wages = Vec::new();
+    for _ in 0..2 {
+        let payee = world
+            .create_wallet()
+            .await
+            .read_default_request()
+            .await
+            .unwrap();
+        wages.push(Wage {
+            payee,
+            ..build_wages(&world, 1).remove(0)
+        });
+    }
+    assert_eq!(try_payment(&old, "bonus", &wages[0].payee).await, "settled");
+    let new = move_wallet(&old, WalletKind::Light).await;
+    new.plan_payroll(None, wages.split_off(1), &options)
+        .await
+        .unwrap();
+    let refusal = new.plan_payroll(None, wages, &options).await;
+    assert_eq!(refusal.unwrap_err().code(), "ambiguous_payroll");
+}

@@ -1,0 +1,179 @@
+//! What a move has achieved, and what needs its user's attention. Every front end shows this one report.
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use serde::Serialize;
+use shardnote_protocol::{amount::Amount, chain::ShardId, text::PaymentId};
+
+use super::{IncomeSource, RepaidWage, sources::list_income_sources, wages::list_refunded_wages};
+use crate::{
+    account::Account,
+    error::{Result, WalletError},
+    payment::Payment,
+    payroll::UnpaidWage,
+    spend::Payer,
+    status::{Direction, PaymentState, PaymentStatus},
+    store::{MoveState, PayrollVersion, Store},
+};
+
+/// The result of [`super::Moves::continue_move`]. The fields are the keys of its JSON form.
+#[derive(Clone, PartialEq, Eq, Serialize)]
+pub struct MoveReport {
+    /// Rule MOVE-5: whether the ledger shows the move to every copy of both wallets. Otherwise no fee
+    /// could be paid, and the two are still independent wallets.
+    pub has_moved: bool,
+    /// That of the successor.
+    pub shard: ShardId,
+    /// What all calls together have paid to the successor.
+    pub moved: Amount,
+    #[serde(flatten)]
+    pub outflow: MoveOutflow,
+    /// The inherited ids and invoices that the ledger lacks, because the successor has lacked the fee for
+    /// saving them. The next call tries again.
+    pub unsaved_id_count: u64,
+    /// The old wallet's payments whose outcome is open. A later call forwards those that come back.
+    pub ids_in_transit: Vec<String>,
+    /// Whether the successor refuses ids and invoices, because another wallet's move has not ended.
+    pub has_incomplete_move: bool,
+    /// The standing requests and addresses whose payers need a new one.
+    pub payers: Vec<IncomeSource>,
+    /// The payrolls with a refunded or unsent wage. Neither wallet continues them.
+    pub unfinished_payrolls: Vec<String>,
+    /// The refunded wages whose amount the successor has not paid to their address.
+    pub unpaid_wages: Vec<UnpaidWage>,
+    pub repaid_wages: Vec<RepaidWage>,
+}
+
+/// What other copies of a wallet, a thief's included, have paid to third parties.
+#[derive(Clone, Default, PartialEq, Eq, Serialize)]
+pub struct MoveOutflow {
+    /// The sum of their moves, at any time.
+    pub moved_elsewhere: Amount,
+    /// The sum of their other payments that this directory did not know when it started its move.
+    pub paid_elsewhere: Amount,
+    /// The payments of both sums, oldest first.
+    pub other_payments: Vec<OtherPayment>,
+}
+
+/// One payment of a [`MoveOutflow`]. It has reached its payee, or still can.
+#[derive(Clone, PartialEq, Eq, Serialize)]
+pub struct OtherPayment {
+    pub id: String,
+    pub amount: Amount,
+    pub timestamp_ms: u64,
+    pub is_move: bool,
+}
+
+shardnote_protocol::impl_redacted_debug!(MoveReport, MoveOutflow, OtherPayment);
+
+pub(super) fn is_paid_to(payment: &Payment, account: &Account) -> bool {
+    (payment.address()).is_some_and(|address| account.owns_address(address))
+}
+
+/// Returns what the moves of all copies have paid to `successor`.
+pub(super) fn sum_moved_amounts(store: &Store, successor: &Account) -> Result<Amount> {
+    let amounts = (store.list_move_payments()?.into_iter())
+        .map(|(_, payment)| payment)
+        .filter(|payment| {
+            payment.status == PaymentStatus::Settled && is_paid_to(payment, successor)
+        })
+        .map(|payment| payment.amount);
+    Ok(Amount(amounts.sum()))
+}
+
+pub(super) fn read_outflow(store: &Store, successor: Option<&Account>) -> Result<MoveOutflow> {
+    let (mut outflow, start_height) = (MoveOutflow::default(), store.read_move_start_height()?);
+    for payment in store.list_payments()? {
+        if payment.direction != Direction::Outgoing
+            || !payment.status.is_live()
+            || payment.amount == 0
+        {
+            continue;
+        }
+        let is_move = MoveState::from_payment_id(store.account, &payment.id).is_some();
+        let is_new = start_height.is_some() && payment.height > start_height;
+        if !(is_move || is_new && !store.is_local_payment(&payment.id)?)
+            || successor
+                .into_iter()
+                .chain([store.account])
+                .any(|account| is_paid_to(&payment, account))
+        {
+            continue;
+        }
+        let total = match is_move {
+            true => &mut outflow.moved_elsewhere,
+            false => &mut outflow.paid_elsewhere,
+        };
+        total.0 = total.0.saturating_add(payment.amount);
+        outflow.other_payments.push(OtherPayment {
+            id: payment.id.to_string(),
+            amount: Amount(payment.amount),
+            timestamp_ms: payment.timestamp_ms,
+            is_move,
+        });
+    }
+    Ok(outflow)
+}
+
+/// Returns the payrolls that owe a wage which is unsent or refunded, or that need a further run.
+pub(super) fn list_unfinished_payrolls(store: &Store) -> Result<BTreeSet<PaymentId>> {
+    let mut unfinished_ids = BTreeSet::new();
+    for id in store.list_started_payrolls()? {
+        let history = store.read_payroll_history(&id)?;
+        // Rule LOCK-12: the ledger may lack the number of an earlier release's wages.
+        let lacks_count = matches!(history.version, PayrollVersion::Legacy(_))
+            && history.version.wage_count().is_none();
+        if (history.has_unsent_wage() && !history.is_cancelled && !lacks_count)
+            || history.has_due_barrier
+            || !store.list_owed_refunds(&history)?.is_empty()
+            || history.compute_state(store.account) == PaymentState::Conflict
+        {
+            unfinished_ids.insert(id);
+        }
+    }
+    Ok(unfinished_ids)
+}
+
+fn list_ids_in_transit(store: &Store) -> Result<Vec<String>> {
+    let sql = "SELECT DISTINCT id FROM payments WHERE status = 'saved' AND id IS NOT NULL";
+    (store.sql).query_rows(sql, &[], |row| {
+        Ok(row.get_blob::<PaymentId>(0)?.to_string())
+    })
+}
+
+/// `is_inherited` tells whether `successor` has all ids of `payer`.
+pub(super) async fn read_report(
+    payer: &Payer,
+    successor: &Payer,
+    is_inherited: bool,
+) -> Result<MoveReport> {
+    let wages = list_refunded_wages(payer, successor).await?;
+    let read_successor = |store: &Store| {
+        let has_incomplete_move = match store.check_inheritance_complete() {
+            Err(WalletError::MoveIncomplete) => true,
+            result => result.map(|()| false)?,
+        };
+        Ok((store.count_unsaved_digests()?, has_incomplete_move))
+    };
+    let (unsaved_id_count, has_incomplete_move) =
+        successor.context.read_store(read_successor).await?;
+    let successor = Arc::clone(&successor.context.account);
+    let read_predecessor = move |store: &Store| {
+        let moved = sum_moved_amounts(store, &successor)?;
+        let payroll_ids = list_unfinished_payrolls(store)?;
+        Ok(MoveReport {
+            has_moved: is_inherited && (moved.0 > 0 || unsaved_id_count == 0),
+            shard: successor.shard,
+            moved,
+            outflow: read_outflow(store, Some(&successor))?,
+            unsaved_id_count,
+            ids_in_transit: list_ids_in_transit(store)?,
+            has_incomplete_move,
+            payers: list_income_sources(store)?,
+            unfinished_payrolls: payroll_ids.iter().map(ToString::to_string).collect(),
+            unpaid_wages: wages.unpaid,
+            repaid_wages: wages.repaid,
+        })
+    };
+    payer.context.read_store(read_predecessor).await
+}

@@ -1,0 +1,18 @@
+-- The digests of the payments that the predecessor `tag` had in transit (rule MOVE-4). `is_undecided`
+-- is 0 once it has learned their outcome, and `is_saved_as_undecided` is what the ledger says.
+CREATE TABLE undecided_ids (
+    digest BLOB NOT NULL,
+    tag BLOB NOT NULL,
+    is_undecided INTEGER NOT NULL,
+    is_saved_as_undecided INTEGER NOT NULL,
+    PRIMARY KEY (digest, tag)
+) STRICT, WITHOUT ROWID;
+
+-- Any holder of the viewing key can have created these rows (rule MOVE-5).
+DELETE FROM predecessors WHERE NOT is_inherited;
+
+-- The newest block that the directory knew when its move started.
+ALTER TABLE successor ADD COLUMN start_height INTEGER;
+
+-- The ids that this directory had pending at that start, or has paid since.
+CREATE TABLE local_payments (id BLOB PRIMARY KEY) STRICT, WITHOUT ROWID;
