@@ -72,3 +72,17 @@ The wallet has the devnet's cheap key derivation; the normal one adds about 0.2 
 
 A refunded sale could still be confirmed, a till's statement showed its refunds as zero, and a cancelled invoice that was paid anyway sent
 `invoice.paid`. All three are fixed, except that a till cannot learn of a refund.
+
+## The address is a secret
+
+The design above overlooked that a refund's disclosure holds its address, and with it the purchase's seed. These options were compared by
+reasoning, and only the last was built.
+
+| Option | Why not |
+|---|---|
+| Derive the seed from the key and another secret of the plaintext | It has none: `rho` is public, the payee's diversifier is in a printed code, `refund_owner` is in the address, and amount and memo can be guessed |
+| Derive it from the key and the shared secret | The shared secret derives from the seed, which OUT-2 checks |
+| Put a secret in the authenticator's 16 bytes | Each trial decryption would need a commitment hash, and payees of 0.4.0 would miss the payment |
+| Disclose the shared secret in place of the address | The refund's plaintext has the return diversifier, a hash of the purchase's amount and memo. A million guesses open a purchase without a memo |
+| Disclose the refund's seed without the address | The ephemeral key then tests the same guesses |
+| **Disclose the note** | Chosen. It also covers the addresses that 0.4.0 has issued. It proves the amount, but neither the memo nor that the payee can decrypt it |

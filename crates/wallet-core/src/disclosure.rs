@@ -1,8 +1,12 @@
 //! Proofs of one payment, which anyone who has the network file can verify.
 //!
-//! A disclosure holds the seed of one output. The seed is random and opens only that output.
+//! A disclosure holds the address and the seed of one output, which open only that output. A return
+//! address would also open its purchase, so the disclosure of a refund to one holds the note instead.
 
-use std::ops::Range;
+use std::{
+    io::{self, Read},
+    ops::Range,
+};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;
@@ -10,36 +14,95 @@ use serde::Serialize;
 use shardnote_protocol::{
     address::{Address, TextForm},
     amount::Amount,
-    chain::ChainId,
+    chain::{ChainId, ShardId},
     committee_tracker::CommitteeTracker,
     encryption::{CompactOutput, NoteSeed},
     field::FieldElement,
     network::Network,
+    note::Note,
     settlement::Decision,
     tag::LookupKey,
-    text::PaymentId,
+    text::{Memo, PaymentId},
 };
 
 use crate::{
+    context::Context,
     error::{GatewayFault, Result, WalletError},
     gateways::{Gateway, Gateways, fail_over},
+    income::fetch_epoch,
     payment::{Payee, Payment, derive_payment_id},
     platform::Platform,
     status::PaymentStatus,
-    store::{PartSelector, ShardStatuses, Store},
+    store::{PartSelector, ShardStatuses},
 };
 
 /// A verifier downloads an aligned run of this many epochs, so a gateway learns only the run.
 const WINDOW_EPOCH_COUNT: u64 = 64;
 
-/// Reveals the payee, amount and memo of one output.
+/// Precedes a note in place of the shard of an address, which has 7 bits.
+const NOTE_MARKER: u8 = u8::MAX;
+
+/// The payee of a [`DisclosedPayment`] without an address.
+const HIDDEN_PAYEE: &str = "not shown; the payee's history has this id";
+
+/// Reveals one output.
 #[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Disclosure {
     /// The epoch that decided the output's batch.
     pub epoch: u64,
     pub commitment: FieldElement,
-    pub address: Address,
-    pub seed: NoteSeed,
+    pub opening: OutputOpening,
+}
+
+/// What a [`Disclosure`] reveals.
+#[derive(Clone, PartialEq, Eq)]
+pub enum OutputOpening {
+    /// The payee, the amount and the memo.
+    Ciphertext { address: Address, seed: NoteSeed },
+    /// Rule RETURN-4: only the amount. The ciphertext has the diversifier of the return address, against
+    /// which anyone could test guesses of the purchase.
+    Note(Note),
+}
+
+impl BorshSerialize for OutputOpening {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        match self {
+            Self::Ciphertext { address, seed } => {
+                BorshSerialize::serialize(&(address, seed), writer)
+            }
+            Self::Note(note) => BorshSerialize::serialize(&(NOTE_MARKER, note), writer),
+        }
+    }
+}
+
+impl BorshDeserialize for OutputOpening {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let first_byte = [u8::deserialize_reader(reader)?];
+        if first_byte == [NOTE_MARKER] {
+            return Note::deserialize_reader(reader).map(Self::Note);
+        }
+        let (address, seed) = BorshDeserialize::deserialize_reader(&mut first_byte.chain(reader))?;
+        Ok(Self::Ciphertext { address, seed })
+    }
+}
+
+impl OutputOpening {
+    fn shard(&self) -> ShardId {
+        match self {
+            Self::Ciphertext { address, .. } => address.shard,
+            Self::Note(note) => note.shard,
+        }
+    }
+
+    /// Returns the note and the memo of `output`, if this opens it.
+    pub(crate) fn open_output(&self, output: &CompactOutput) -> Option<(Note, Memo)> {
+        match self {
+            Self::Ciphertext { address, seed } => (output.open_with_seed(address, seed))
+                .map(|opened| (opened.note.clone(), opened.memo.split_reference().0)),
+            Self::Note(note) => (note.compute_commitment() == output.commitment)
+                .then(|| (note.clone(), Memo::default())),
+        }
+    }
 }
 
 /// What a verified [`Disclosure`] shows. The fields are the keys of its JSON form.
@@ -68,15 +131,30 @@ impl TextForm for Disclosure {
 }
 
 /// Returns the disclosure of one part of the wallet's own payment, with the part that it proves.
-pub(crate) fn disclose_part(
-    store: &Store,
-    id: &PaymentId,
-    selector: &PartSelector,
+pub(crate) async fn disclose_part(
+    context: &Context,
+    id: PaymentId,
+    selector: PartSelector,
 ) -> Result<(Disclosure, Payment)> {
-    let part = store
-        .select_part(id, store.list_parts(id)?, selector)?
-        .ok_or(WalletError::UnknownPayment)?;
-    Ok((create_disclosure(part.clone())?, part))
+    let part = context.read_store(move |store| {
+        let part = store.select_part(&id, store.list_parts(&id)?, &selector)?;
+        let part = part.ok_or(WalletError::UnknownPayment)?;
+        Ok((store.pays_return_address(&part)?, part))
+    });
+    let (pays_return_address, part) = part.await?;
+    let mut disclosure = create_disclosure(part.clone())?;
+    if pays_return_address {
+        // The history lacks the note's `rho`.
+        let epoch = fetch_epoch(context, disclosure.epoch).await?;
+        let (note, _) = (epoch.outputs.iter().flatten())
+            .find(|output| output.commitment == disclosure.commitment)
+            .and_then(|output| disclosure.opening.open_output(output))
+            .ok_or(WalletError::Corrupt {
+                detail: "the ledger lacks a settled payment",
+            })?;
+        disclosure.opening = OutputOpening::Note(note);
+    }
+    Ok((disclosure, part))
 }
 
 pub(crate) fn create_disclosure(part: Payment) -> Result<Disclosure> {
@@ -88,8 +166,7 @@ pub(crate) fn create_disclosure(part: Payment) -> Result<Disclosure> {
             Ok(Disclosure {
                 epoch,
                 commitment,
-                address,
-                seed,
+                opening: OutputOpening::Ciphertext { address, seed },
             })
         }
         _ => Err(WalletError::NotDisclosable { kind, status }),
@@ -97,6 +174,14 @@ pub(crate) fn create_disclosure(part: Payment) -> Result<Disclosure> {
 }
 
 impl Disclosure {
+    /// Returns the payee, unless that is a return address.
+    pub fn address(&self) -> Option<&Address> {
+        match &self.opening {
+            OutputOpening::Ciphertext { address, .. } => Some(address),
+            OutputOpening::Note(_) => None,
+        }
+    }
+
     /// Checks rule WALLET-1 against certified epochs of `network`.
     pub async fn verify(
         &self,
@@ -112,17 +197,19 @@ impl Disclosure {
         .await?;
         let reject = |cause| WalletError::InvalidDisclosure { cause };
         let (decision, output) = evidence.ok_or(reject("the ledger does not hold its output"))?;
-        let opened = (output.open_with_seed(&self.address, &self.seed))
+        let (note, memo) = (self.opening.open_output(&output))
             .ok_or(reject("its output does not pay its address"))?;
-        if !decision.accept_mask.accepts(self.address.shard) {
+        if !decision.accept_mask.accepts(note.shard) {
             return Err(reject("the payment was refunded to the payer"));
         }
         Ok(DisclosedPayment {
             id: derive_payment_id(&self.commitment.to_bytes()).to_string(),
-            to: Payee::Private(self.address.clone()).to_text(genesis.id(), false),
+            to: self.address().map_or(HIDDEN_PAYEE.into(), |address| {
+                Payee::Private(address.clone()).to_text(genesis.id(), false)
+            }),
             lookup_key: output.recover_lookup_key(),
-            amount: Amount(opened.note.value),
-            memo: opened.memo.split_reference().0.to_string(),
+            amount: Amount(note.value),
+            memo: memo.to_string(),
             timestamp_ms: decision.batch.timestamp_ms,
             save_time_ms: decision.batch.save_time_ms(),
         })
@@ -169,7 +256,7 @@ impl Disclosure {
                 found = found.or(outputs.pop().map(|output| (decision, output)));
             }
         }
-        let (shard, height) = (self.address.shard, self.epoch);
+        let (shard, height) = (self.opening.shard(), self.epoch);
         let needs_mint = found.as_ref().is_some_and(|(decision, _)| {
             decision.batch.source_shard != shard && decision.accept_mask.accepts(shard)
         });

@@ -73,7 +73,7 @@ pub mod types {
     pub use crate::{
         backend::SyncProgress,
         clear_account::{ClearAccount, ClearState},
-        disclosure::{DisclosedPayment, Disclosure},
+        disclosure::{DisclosedPayment, Disclosure, OutputOpening},
         error::{
             ERROR_CODES, ErrorCode, ErrorKind, GatewayFailure, GatewayFault, ReviewCause,
             UncheckedCause, WalletError,

@@ -2,7 +2,7 @@
 
 use serde_json::json;
 use shardnote_protocol::{address::TextForm, network::Network};
-use shardnote_wallet_core::{Disclosure, Payee, WalletError, account::Account};
+use shardnote_wallet_core::{Disclosure, Payee, ReceiptNumber, Wallet, WalletError};
 use wasm_bindgen::prelude::*;
 
 use crate::{
@@ -11,19 +11,41 @@ use crate::{
     wallet::WebWallet,
 };
 
-/// `account` is that of the member who checks, if a wallet is open.
-async fn verify_proof(network: &Network, account: Option<&Account>, text: &str) -> Result<JsValue> {
+/// Tells whether `wallet` has received the verified `disclosure`.
+async fn is_payee(wallet: &Wallet, disclosure: &Disclosure) -> Result<bool> {
+    if let Some(address) = disclosure.address() {
+        return Ok(wallet.context().account.owns_address(address));
+    }
+    // Only the history shows the payee of a refund.
+    let is_stale = wallet.sync().await?.is_stale;
+    let receipt = ReceiptNumber::from_commitment(disclosure.commitment);
+    let payment = wallet
+        .context()
+        .read_store(move |store| store.find_sale(receipt));
+    match payment.await? {
+        None if is_stale => Err(wallet.context().account.build_stale_error().into()),
+        payment => Ok(payment.is_some()),
+    }
+}
+
+/// `wallet` is that of the member who checks, if one is open.
+async fn verify_proof(network: &Network, wallet: Option<&Wallet>, text: &str) -> Result<JsValue> {
     let network_id = network.genesis.id();
     let disclosure = Disclosure::from_text(text, network_id)
         .map_err(|error| Failure::from_text_error("invalid_proof", error))?;
     let payment = disclosure.verify(network, create_platform()).await?;
-    let address = disclosure.address;
+    let is_own = match wallet {
+        Some(wallet) => Some(is_payee(wallet, &disclosure).await?),
+        None => None,
+    };
+    let payee = (disclosure.address().cloned())
+        .map(|address| Payee::Private(address).to_text(network_id, true));
     Ok(convert_to_js(&json!({
         "amount": payment.amount,
         "memo": payment.memo,
         "timestampMs": payment.timestamp_ms,
-        "isOwn": account.map(|account| account.derive_address(address.diversifier) == address),
-        "payee": Payee::Private(address).to_text(network_id, true),
+        "isOwn": is_own,
+        "payee": payee,
     })))
 }
 
@@ -49,6 +71,6 @@ impl WebWallet {
     /// Like [`check_proof`], and also tells whether this wallet is the payee.
     #[wasm_bindgen(js_name = checkProof)]
     pub async fn check_proof(&self, text: &str) -> Result<JsValue> {
-        verify_proof(&self.network, Some(&self.context.account), text).await
+        verify_proof(&self.network, Some(&self.wallet), text).await
     }
 }

@@ -28,7 +28,7 @@ function PaymentResult({
       <Details
         rows={[
           [text.memo, memo],
-          [text.payee, formatAddress(payee)],
+          [text.payee, payee && formatAddress(payee)],
           [text.time, formatDate(timestampMs)],
         ]}
       />

@@ -39,11 +39,17 @@ impl PartArguments {
         let selector = self.build_selector(wallet)?;
         let (disclosure, payment) = wallet.disclose_part(self.id, selector).await?;
         let part = PartResult::new(wallet, &payment);
-        print_progress(&format!(
-            "This proof shows whoever gets it a payment of {}, with memo \"{}\".",
-            part.format_text(),
-            payment.memo
-        ));
+        print_progress(&match disclosure.address() {
+            Some(_) => format!(
+                "This proof shows whoever gets it a payment of {}, with memo \"{}\".",
+                part.format_text(),
+                payment.memo
+            ),
+            None => format!(
+                "This proof shows whoever gets it a payment of {}, and its id. It omits the return address and the memo, which would show the purchase.",
+                part.amount
+            ),
+        });
         let text = disclosure.to_text(wallet.genesis().id());
         let mut json = json!(part);
         (json["disclosure"], json["memo"]) = (json!(text), json!(payment.memo.to_string()));
@@ -64,8 +70,8 @@ impl VerifyDisclosureCommand {
             .transpose()?;
         if let Some(request) = &request {
             ensure!(
-                disclosure.address == request.address,
-                "the disclosure is of a payment to another address than --to"
+                disclosure.address() == Some(&request.address),
+                "the disclosure is of a payment to another address than --to, or shows no address"
             );
         }
         let options = self.connection.build_options()?;

@@ -19,7 +19,7 @@ use crate::{
 };
 
 /// Returns the verified epoch at `height`.
-pub(super) async fn fetch_epoch(context: &Context, height: u64) -> Result<CompactEpoch> {
+pub(crate) async fn fetch_epoch(context: &Context, height: u64) -> Result<CompactEpoch> {
     fail_over(
         context.gateways.list_by_preference(),
         |gateway| async move {
@@ -69,14 +69,14 @@ pub(super) fn build_statement(
         let commitments = Vec::from_iter(outputs.iter().map(|output| output.commitment));
         let index =
             (commitments.iter()).position(|&commitment| commitment == disclosure.commitment)?;
-        let opened = outputs[index].open_with_seed(&disclosure.address, &disclosure.seed)?;
+        let (note, memo) = disclosure.opening.open_output(&outputs[index])?;
         Some(Statement {
             network_id,
             payer,
             payee_name: payee_name.clone(),
-            address: disclosure.address.clone(),
-            note: opened.note.clone(),
-            memo: opened.memo.split_reference().0,
+            address: disclosure.address()?.clone(),
+            note,
+            memo,
             timestamp_ms: decision.batch.timestamp_ms,
             batch_path: BatchTree::new(commitments).get_path(index),
             leaf: decision.leaf(),

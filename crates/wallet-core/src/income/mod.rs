@@ -19,6 +19,7 @@ use shardnote_protocol::{
     till::TillSecret,
 };
 
+pub(crate) use self::evidence::fetch_epoch;
 pub use self::statement::{
     ConfirmedIncome, IncomeProof, MAX_INCOME_PAYMENT_COUNT, MAX_INCOME_TEXT_LENGTH, PayerIdentity,
     PaymentConfirmation,
@@ -70,7 +71,13 @@ impl Income<'_> {
             ));
         }
         let address = address.clone();
-        let read = move |store: &Store| store.list_by_address(&address, Direction::Outgoing);
+        let read = move |store: &Store| {
+            let payments = store.list_by_address(&address, Direction::Outgoing)?;
+            for payment in &payments {
+                check_not_return_address(store.pays_return_address(payment)?)?;
+            }
+            Ok(payments)
+        };
         let payments = select_payments(context.read_store(read).await?, ids)?;
         if (payments.iter()).any(|payment| {
             payment.status == PaymentStatus::Settled && payment.sealed_epoch.is_none()
@@ -135,6 +142,17 @@ impl Income<'_> {
             return Err(WalletError::from_invalid_argument(detail));
         }
         statements.retain(|signed| ids.is_empty() || ids.contains(&get_id(signed)));
+        let diversifiers = Vec::from_iter(
+            statements
+                .iter()
+                .map(|signed| signed.statement.address.diversifier),
+        );
+        let check_addresses = move |store: &Store| {
+            (diversifiers.into_iter()).try_for_each(|diversifier| {
+                check_not_return_address(store.find_purchase(diversifier)?.is_some())
+            })
+        };
+        self.0.context.read_store(check_addresses).await?;
         let tills = self.read_tills().await?;
         let add_key = |signed: SignedStatement| {
             find_payee_key(account, &tills, &signed.statement.address).map(|key| (signed, key))
@@ -207,6 +225,16 @@ async fn verify_proof(
         (payments.iter()).try_fold(0u64, |total, payment| total.checked_add(payment.amount.0));
     let total = Amount(total.ok_or_else(|| reject("its total exceeds the largest amount"))?);
     Ok(VerifiedIncome { payments, total })
+}
+
+/// Rule RETURN-4: a confirmation and a proof of income show their addresses.
+fn check_not_return_address(is_return_address: bool) -> Result<()> {
+    match is_return_address {
+        true => Err(WalletError::from_invalid_argument(
+            "a refund is no income, and its return address would show the purchase; a disclosure proves it",
+        )),
+        false => Ok(()),
+    }
 }
 
 /// Returns the key that opens the payments to `address`, if that is one of `account` or of its `tills`.

@@ -76,6 +76,19 @@ impl Store<'_> {
         )
     }
 
+    /// Tells whether the wallet's own `payment` refunds a sale at its return address.
+    pub(crate) fn pays_return_address(&self, payment: &Payment) -> Result<bool> {
+        let Some(receipt) = ReceiptNumber::from_refund_id(&payment.id) else {
+            return Ok(false);
+        };
+        // Without the sale, nothing shows that the address is another one.
+        let Some(sale) = self.find_sale(receipt)? else {
+            return Ok(true);
+        };
+        let request = self.read_return_request(&sale)?;
+        Ok(request.is_some_and(|request| payment.address() == Some(&request.address)))
+    }
+
     /// Returns the receipt number of the sale or purchase that `payment` refunds, if it is a refund.
     pub fn find_returned_receipt(&self, payment: &Payment) -> Result<Option<ReceiptNumber>> {
         Ok(match (payment.direction, payment.address()) {

@@ -2,8 +2,13 @@
 
 use std::fs;
 
-use shardnote_protocol::{encryption::NoteSeed, network::Network};
-use shardnote_wallet::{DisclosedPayment, Disclosure, Payee, PaymentOptions, Wallet, WalletError};
+use shardnote_protocol::{
+    address::TextForm, amount::Amount, encoding::encode, encryption::NoteSeed, network::Network,
+};
+use shardnote_wallet::{
+    DisclosedPayment, Disclosure, OutputOpening, Payee, PaymentIdOrigin, PaymentOptions,
+    RefundTerms, SaleSelector, Transfer, TransferAmount, Wallet, WalletError,
+};
 
 use crate::{harness::*, mock_gateway::Fault};
 
@@ -31,8 +36,10 @@ async fn forge_disclosure(payer: &Wallet) -> Disclosure {
     Disclosure {
         epoch: payment.sealed_epoch.unwrap(),
         commitment: payment.output.unwrap().0,
-        address,
-        seed: payment.seed.unwrap(),
+        opening: OutputOpening::Ciphertext {
+            address,
+            seed: payment.seed.unwrap(),
+        },
     }
 }
 
@@ -70,17 +77,26 @@ async fn disclosure_shows_one_payment_and_resists_edits() {
     );
     assert_eq!(requests, other_requests);
 
+    let OutputOpening::Ciphertext { address, seed } = valid.opening.clone() else {
+        panic!("the disclosure has no address");
+    };
     for (edited, expected_cause) in [
         (
             Disclosure {
-                address: payee.generate_address(),
+                opening: OutputOpening::Ciphertext {
+                    address: payee.generate_address(),
+                    seed,
+                },
                 ..valid.clone()
             },
             "does not pay its address",
         ),
         (
             Disclosure {
-                seed: NoteSeed([0; 32]),
+                opening: OutputOpening::Ciphertext {
+                    address,
+                    seed: NoteSeed([0; 32]),
+                },
                 ..valid.clone()
             },
             "does not pay its address",
@@ -144,4 +160,80 @@ async fn unminted_and_refunded_payments_do_not_verify() {
             .unwrap_err();
         assert!(error.contains(expected_cause), "{error}");
     }
+}
+
+/// Rule RETURN-4.
+#[tokio::test]
+async fn disclosure_of_a_refund_has_no_part_of_the_return_address_that_opens_the_purchase() {
+    let harness = Harness::start().await;
+    let (shop, options) = (
+        harness.create_wallet("shop", 1).await.0,
+        PaymentOptions::default(),
+    );
+    let customer = harness.create_founder(1000).await;
+    let transfer = Transfer {
+        id: "purchase".parse().unwrap(),
+        id_origin: PaymentIdOrigin::Chosen,
+        payee: shop.address().into(),
+        amount: TransferAmount::Exact(843),
+        memo: Default::default(),
+    };
+    let (purchase, _) = customer.prepare_transfer(transfer, &options).await.unwrap();
+    let outcome = customer.pay(&purchase, &options).await.unwrap();
+    let terms = RefundTerms {
+        sale: SaleSelector::Receipt(outcome.receipt.unwrap()),
+        amount: Some(Amount(12)),
+        key: None,
+        confirmed_equal_count: 0,
+        payee: None,
+        memo: None,
+    };
+    let transfer = shop
+        .sales()
+        .prepare_refund(terms, &options)
+        .await
+        .unwrap()
+        .transfer;
+    let address = transfer.payee.address.clone();
+    let (refund, _) = shop.prepare_transfer(transfer, &options).await.unwrap();
+    pay_and_settle(&shop, &refund).await;
+
+    let network_id = shop.genesis().id();
+    let text = shop
+        .disclose_payment(&refund.id, None)
+        .await
+        .unwrap()
+        .to_text(network_id);
+    let mut disclosure = Disclosure::from_text(&text, network_id).unwrap();
+    let refund_seed = shop.list_payment_parts(&refund.id).await.unwrap()[0]
+        .seed
+        .clone()
+        .unwrap();
+    let bytes = encode(&disclosure);
+    for secret in [
+        &address.transmission_key[..],
+        &address.diversifier.0,
+        &refund_seed.0,
+    ] {
+        assert!(!bytes.windows(secret.len()).any(|window| window == secret));
+    }
+    let payment = verify_disclosure(&harness, &disclosure).await.unwrap();
+    customer.sync().await.unwrap();
+    let received = customer.list_payments().await.unwrap().pop().unwrap();
+    assert_eq!(
+        (payment.id, payment.amount.0),
+        (received.id.to_string(), 12)
+    );
+
+    let OutputOpening::Note(note) = &mut disclosure.opening else {
+        panic!("the disclosure has an address");
+    };
+    note.value += 1;
+    assert!(verify_disclosure(&harness, &disclosure).await.is_err());
+    let (income, name) = (shop.income(), Default::default());
+    let refusal = income.confirm_payments(&address, &[], &name).await;
+    assert_eq!(
+        refusal.err().map(|error| error.code()),
+        Some("invalid_argument")
+    );
 }

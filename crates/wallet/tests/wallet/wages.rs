@@ -115,7 +115,7 @@ async fn discloses_by_line_or_payee_and_refuses_next_month_under_same_id() {
         ] {
             let (disclosure, part) = disclose(selector).await.unwrap();
             assert_eq!(
-                (&disclosure.address, part.amount),
+                (disclosure.address().unwrap(), part.amount),
                 (&wage.payee.address, wage.amount)
             );
         }
