@@ -215,6 +215,15 @@ def check_stale_till(till):
     wait_for_invoice(till, "order-3", lambda invoice: not invoice["stale"])
     with pause_chain("gateway"):
         assert wait_for_invoice(till, "order-3", lambda invoice: invoice["stale"])["outcome"] == "wait"
+        health = till.open_response("GET", "/health")
+        assert health.status == 503, health.read()
+        history = till.call("GET", "/v1/payments")
+        till.receipt = history["payments"][0]["receipt"]
+        for template in ["/v1/payments", "/v1/requests", "/v1/sales", "/v1/sales/{receipt}", "/v1/statement"]:
+            assert till.call("GET", template)["stale"], template
+        till.call("POST", "/v1/sales/{receipt}/confirm", expected_status=503)
+        till.call("POST", "/v1/requests/{id}/cancel", key="order-3", expected_status=503)
+    wait_until(lambda: till.call("GET", "/v1/payments"), lambda history: not history["stale"])
 
 
 def check_start_without_gateway():

@@ -371,11 +371,9 @@ impl Backend for LightBackend {
                 return self.sync_before_request().await.map(drop);
             }
             self.update_cursor().await?;
-            if self
-                .context()
-                .read_store(move |store| issue::is_gap_exhausted(store, kind))
-                .await?
-            {
+            // Rule MOVE-3: only a sync shows a move, and a standing request is paid for years.
+            let is_gap_exhausted = move |store: &Store| issue::is_gap_exhausted(store, kind);
+            if kind == RequestKind::Standing || self.context().read_store(is_gap_exhausted).await? {
                 match self.sync_since(self.monotonic_time()).await {
                     Err(error) if !error.is_gateway_failure() => return Err(error),
                     _ => {}

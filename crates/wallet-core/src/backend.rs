@@ -52,7 +52,8 @@ pub trait Backend: MaybeSendSync {
         self.sync()
     }
 
-    /// Moves the cursor to the newest block, from which a new request of `kind` takes its time.
+    /// Moves the cursor to the newest block, from which a new request of `kind` takes its time, and
+    /// looks for another copy's move of the wallet.
     fn prepare_request(&self, _kind: RequestKind) -> BoxFuture<'_, Result<()>> {
         self.prepare_spend()
     }

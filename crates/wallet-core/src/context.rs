@@ -158,8 +158,7 @@ impl Context {
         run: impl FnOnce(&Store) -> Result<T>,
     ) -> Result<T> {
         // A fence that passes after the snapshot is taken may be ahead of it.
-        let (now, epoch) = (self.clock.monotonic_time(), self.get_epoch_duration(1));
-        let fence_height = self.account.fences.get_passed_height(now, epoch);
+        let fence_height = self.get_fence_height();
         let transaction = self.storage.begin_transaction(access)?;
         let value = run(&Store {
             sql: &*transaction,

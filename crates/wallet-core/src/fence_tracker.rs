@@ -1,8 +1,10 @@
-//! What one process knows from its read fences. All times are monotonic.
+//! What one process knows from its read fences.
 
 use std::time::Duration;
 
 use tokio::sync::watch;
+
+use crate::platform::Clock;
 
 /// For how many epochs a passed fence keeps a wallet from being stale.
 const LIFETIME_EPOCH_COUNT: u32 = 10;
@@ -13,6 +15,24 @@ pub(crate) struct VerifiedFence {
     /// The number of the process's earlier requests for a fence.
     pub index: u64,
     pub height: u64,
+    /// The monotonic time of its reply, or of the end of the sync that has followed it.
+    pub confirmed_at: Duration,
+    /// [`read_clock_offset_ms`] at its request.
+    pub clock_offset_ms: i128,
+}
+
+/// Returns the wall-clock time minus the monotonic time, which grows by each system suspend.
+pub(crate) fn read_clock_offset_ms(clock: &dyn Clock) -> i128 {
+    i128::from(clock.unix_time_ms()) - clock.monotonic_time().as_millis() as i128
+}
+
+impl VerifiedFence {
+    /// Includes system suspends, and so also forward steps of the wall clock.
+    fn measure_age(&self, clock: &dyn Clock) -> Duration {
+        let suspended_ms = read_clock_offset_ms(clock) - self.clock_offset_ms;
+        let suspended = Duration::from_millis(suspended_ms.try_into().unwrap_or(0));
+        clock.monotonic_time().saturating_sub(self.confirmed_at) + suspended
+    }
 }
 
 #[derive(Default)]
@@ -29,8 +49,8 @@ pub(crate) struct FenceState {
     pub is_suspended: bool,
     /// The height up to which the process has seen that the store has everything.
     read_height: u64,
-    /// When the last fence passed or a check reached one, unless a later one has failed.
-    confirmed_at: Option<Duration>,
+    /// The newest fence that has passed or that a check has reached, unless a later one has failed.
+    confirmed: Option<VerifiedFence>,
     /// The oldest and the newest scheduled fence that have not passed.
     scheduled: Vec<VerifiedFence>,
 }
@@ -40,26 +60,31 @@ pub(crate) struct FenceState {
 pub struct FenceTracker(watch::Sender<FenceState>);
 
 impl FenceState {
-    pub fn record_pass(&mut self, fence: VerifiedFence, now: Duration) {
+    pub fn record_pass(&mut self, fence: VerifiedFence) {
         self.passed_count = self.passed_count.max(fence.index + 1);
         self.read_height = self.read_height.max(fence.height);
-        (self.confirmed_at, self.has_failed) = (Some(now), false);
+        self.confirm_fence(fence);
+    }
+
+    fn confirm_fence(&mut self, fence: VerifiedFence) {
+        let newer = (self.confirmed).filter(|other| other.confirmed_at > fence.confirmed_at);
+        (self.confirmed, self.has_failed) = (newer.or(Some(fence)), false);
     }
 
     pub fn record_failure(&mut self) {
-        (self.confirmed_at, self.has_failed) = (None, true);
+        (self.confirmed, self.has_failed) = (None, true);
         self.scheduled.clear();
     }
 
-    pub fn add_scheduled_fence(&mut self, fence: VerifiedFence, now: Duration) {
+    pub fn add_scheduled_fence(&mut self, fence: VerifiedFence) {
         self.scheduled.truncate(1);
         self.scheduled.push(fence);
-        self.pass_scheduled_fences(now);
+        self.pass_scheduled_fences();
     }
 
-    fn pass_scheduled_fences(&mut self, now: Duration) {
+    fn pass_scheduled_fences(&mut self) {
         if let Some(fence) = self.take_reached_fence(self.read_height) {
-            self.record_pass(fence, now);
+            self.record_pass(fence);
         }
     }
 
@@ -98,11 +123,9 @@ impl FenceTracker {
 
     /// Returns the height that the store must have for the wallet not to be stale, or `None` if the
     /// process has no recent fence.
-    pub(crate) fn get_passed_height(&self, now: Duration, epoch: Duration) -> Option<u64> {
-        self.read(|state| {
-            let age = now.saturating_sub(state.confirmed_at?);
-            (age <= epoch * LIFETIME_EPOCH_COUNT).then_some(state.read_height)
-        })
+    pub(crate) fn get_passed_height(&self, clock: &dyn Clock, epoch: Duration) -> Option<u64> {
+        let (fence, read_height) = self.read(|state| (state.confirmed, state.read_height));
+        (fence?.measure_age(clock) <= epoch * LIFETIME_EPOCH_COUNT).then_some(read_height)
     }
 
     /// Returns a height of the home shard that some gateway has shown to be final.
@@ -123,19 +146,19 @@ impl FenceTracker {
     }
 
     /// Records that the store has everything up to `height`, which passes scheduled fences.
-    pub(crate) fn record_read_height(&self, height: u64, now: Duration) {
+    pub(crate) fn record_read_height(&self, height: u64) {
         self.update(|state| {
             state.read_height = height;
-            state.pass_scheduled_fences(now);
+            state.pass_scheduled_fences();
         });
     }
 
     /// Records a light wallet's records up to `height`. They can miss payments, so the fences that
     /// they have reached keep the wallet from being stale, but answer no question.
-    pub fn record_check(&self, height: u64, now: Duration) {
+    pub fn record_check(&self, height: u64) {
         self.update(|state| {
-            if state.take_reached_fence(height).is_some() {
-                (state.confirmed_at, state.has_failed) = (Some(now), false);
+            if let Some(fence) = state.take_reached_fence(height) {
+                state.confirm_fence(fence);
             }
         });
     }

@@ -16,6 +16,7 @@ use crate::{
     backend::Backend,
     context::Context,
     error::{Result, WalletError},
+    fence::PassedFence,
     legacy::orders::find_unidentified_receipt,
     lifetimes::{check_expiry_date, detect_stall, set_expiries},
     orders::{Receipts, list_id_receipts},
@@ -125,7 +126,7 @@ pub(crate) fn build_entry(store: &Store, id: &PaymentId, uri: &PaymentUri) -> Re
     let is_stale = store.read_sync_state()?.is_stale;
     let outcome = match status {
         RequestStatus::Paid | RequestStatus::PaidLate | RequestStatus::Overpaid => Outcome::Paid,
-        _ if is_stale || !ambiguous_payments.is_empty() => Outcome::Wait,
+        _ if !ambiguous_payments.is_empty() => Outcome::Wait,
         _ if store.is_expiry_final(uri)? => Outcome::Unpaid,
         _ => Outcome::Wait,
     };
@@ -182,6 +183,15 @@ async fn sync_before_request(
         return Err(context.account.build_stale_error());
     }
     Ok(true)
+}
+
+/// Rule MOVE-3. Without a gateway, only a stored move counts.
+pub(crate) async fn check_not_moved(context: &Context, backend: &dyn Backend) -> Result<()> {
+    let update = backend.prepare_request(RequestKind::Standing);
+    match (context.await_with_deadline(context.clock.monotonic_time(), update)).await {
+        Err(error) if !error.is_gateway_failure() => Err(error),
+        _ => context.read_store(|store| store.check_not_moved()).await,
+    }
 }
 
 /// Stores the request of `terms` at the time of the newest block, unless its id has one.
@@ -373,7 +383,11 @@ pub(crate) fn list_request_page(
 }
 
 /// Rule REQ-5: marks the invoice `id` as cancelled, unless it has received a payment.
-pub(crate) fn cancel_request(store: &Store, id: &PaymentId) -> Result<RequestEntry> {
+pub(crate) fn cancel_request(
+    store: &Store,
+    id: &PaymentId,
+    fence: &PassedFence,
+) -> Result<RequestEntry> {
     let entry = read_request(store, id)?;
     if entry.standing {
         return Err(WalletError::from_invalid_argument(
@@ -383,6 +397,6 @@ pub(crate) fn cancel_request(store: &Store, id: &PaymentId) -> Result<RequestEnt
     if entry.payment_count > 0 && !store.is_request_cancelled(id)? {
         return Err(WalletError::RequestAlreadyPaid);
     }
-    store.mark_request_cancelled(id)?;
+    store.mark_request_cancelled(id, fence)?;
     read_request(store, id)
 }

@@ -44,9 +44,7 @@ pub(super) struct HistoryArguments {
 impl AddressArguments {
     pub async fn report_address(self, wallet: &Wallet) -> Result<Report> {
         let network_id = wallet.genesis().id();
-        if let Some(state) = wallet.moves().read_state().await? {
-            return Err(WalletError::WalletMoved { state }.into());
-        }
+        wallet.check_not_moved().await?;
         let address = if self.is_clear {
             ensure!(!wallet.is_light(), WalletError::NO_CLEAR_ACCOUNT);
             wallet.clear_address().to_text(network_id)

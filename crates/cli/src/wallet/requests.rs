@@ -23,7 +23,7 @@ use shardnote_wallet::{
 use tokio::sync::watch;
 
 use super::{
-    account::{sync_or_read_stored_state, sync_wallet},
+    account::sync_or_read_stored_state,
     messages,
     poller::{PollStatus, follow_chain},
     results::build_report,
@@ -162,12 +162,15 @@ impl RequestArguments {
             memo: self.memo,
             lifetime: select_lifetime(self.lifetime_seconds, self.expires_at_ms),
         };
-        // Rule LIGHT-8: a sync costs more than the wait, and only an expiry or an earlier payment needs it.
+        // Rule LIGHT-8: a sync costs more than the wait, and only an expiry or an earlier payment needs a second.
         let needs_final_sync = !wallet.is_light() || !is_new_sale || terms.lifetime.is_some();
         let id = terms.id.clone();
         let entry = if self.is_recovery {
             wallet.recover_request(terms).await?
         } else if is_new_sale {
+            if wallet.is_light() && !self.is_standing {
+                wallet.check_not_moved().await?;
+            }
             wallet.create_new_sale(terms).await?
         } else {
             wallet.create_request(terms).await?
@@ -251,7 +254,6 @@ impl ListArguments {
 
 impl CancelArguments {
     pub async fn cancel_request(self, wallet: &Wallet) -> Result<Report> {
-        sync_wallet(wallet).await?;
         let entry = wallet.cancel_request(self.id).await?;
         match entry.outcome {
             Some(Outcome::Wait) => print_progress(

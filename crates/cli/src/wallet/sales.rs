@@ -23,7 +23,7 @@ use super::{
     account::sync_or_read_stored_state,
     payments::{WaitArguments, describe_failure},
     progress::ProgressPrinter,
-    results::{Failure, build_report, merge_json},
+    results::{Failure, SyncResult, build_report, merge_json},
 };
 
 #[derive(Args)]
@@ -166,16 +166,19 @@ fn format_sale(sale: &SaleEntry) -> String {
 
 impl SaleArguments {
     pub async fn report_sale(self, wallet: &Wallet) -> Result<Report> {
-        let sync = sync_or_read_stored_state(wallet).await?;
         let selector = self.selector.into_selector();
-        // A command that fails must not use up the confirmation.
-        let sale = match self.is_confirmation && sync.failure.is_none() {
-            true => wallet.sales().confirm_sale(selector).await,
-            false => wallet.sales().get_sale(selector).await,
-        };
-        let sale = match sale {
-            Ok(sale) => sale,
-            Err(error) => return sync.report_lookup_error(error),
+        let (sync, sale) = if self.is_confirmation {
+            let sale = wallet.sales().confirm_sale(selector).await?;
+            (
+                SyncResult::read(wallet, wallet.read_sync_state().await?).await?,
+                sale,
+            )
+        } else {
+            let sync = sync_or_read_stored_state(wallet).await?;
+            match wallet.sales().get_sale(selector).await {
+                Ok(sale) => (sync, sale),
+                Err(error) => return sync.report_lookup_error(error),
+            }
         };
         let mut json = json!(sync);
         merge_json(&mut json, &sale);

@@ -217,7 +217,7 @@ impl Waiter {
                 let step = listener.receive_event(pool).await?;
                 // Before its first sync, the process knows nothing about its other requests.
                 if let (Step::Stored { height, .. }, Some(_)) = (step, last_sync_start) {
-                    (context.fences()).record_check(height, context.clock.monotonic_time());
+                    (context.fences()).record_check(height);
                 }
                 let is_due = listener.received_at() >= *poll_due_at
                     || origins.get_sync_start() != last_sync_start;

@@ -48,7 +48,8 @@ impl WaitTarget {
         let slot_count = max_slot_count.min(match self {
             Self::Wallet => MAX_SLOT_COUNT,
             Self::Request(_) => 4,
-            Self::NewRequest(_) => 1,
+            // The payer's counter is 1 if it has paid another copy's invoice with the same tag key.
+            Self::NewRequest(_) => 2,
         });
         let mut slots = Vec::new();
         for day in days.rev().take(MAX_SLOT_COUNT) {

@@ -5,7 +5,7 @@ use std::{num::NonZeroUsize, sync::Arc};
 use shardnote_light_wallet::ReadMethod;
 use shardnote_protocol::{
     chain::{ChainId, ZoneId},
-    request::RequestKind::Standing,
+    request::RequestKind::{Invoice, Standing},
     text::Memo,
 };
 use shardnote_wallet_core::{
@@ -283,7 +283,7 @@ async fn note_keeps_its_path_if_cursor_moves_during_its_sync() {
     let move_cursor = async {
         tokio::time::sleep(EPOCH / 10).await;
         world.save_traffic(40);
-        phone.open_again().issue_request(Standing).await;
+        phone.open_again().issue_request(Invoice).await;
         assert!(
             phone.read_history().await.is_empty(),
             "the sync has already ended"

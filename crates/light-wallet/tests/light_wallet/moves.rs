@@ -30,6 +30,13 @@ pub async fn continue_move(old: &Device, new: &Device) -> MoveReport {
     report.unwrap()
 }
 
+/// Moves `old` to a new mnemonic.
+pub async fn move_to_new_wallet(old: &Device, kind: WalletKind) {
+    let new = old.world.create_wallet_of_kind(kind).await;
+    start_move(old, &new).await;
+    continue_move(old, &new).await;
+}
+
 pub async fn derive_successor(old: &Device, shard: ShardId) -> Result<Device> {
     let mnemonic = old
         .moves()

@@ -305,13 +305,13 @@ async fn request_with_an_empty_memo_repeats_one_without_a_memo() {
     assert_eq!(shop.create_request(terms).await.unwrap().uri, entry.uri);
 }
 
-async fn fetch_status(device: &Device) -> (RequestStatus, Outcome) {
+pub async fn fetch_status(device: &Device) -> (RequestStatus, Outcome) {
     device.sync().await.unwrap();
     let entry = device.get_request(build_terms(12).id).await.unwrap();
     (entry.status, entry.outcome.unwrap())
 }
 
-async fn issue_expiring_invoice(shop: &Device, epoch_count: u32) -> PaymentUri {
+pub async fn issue_expiring_invoice(shop: &Device, epoch_count: u32) -> PaymentUri {
     let terms = RequestTerms {
         lifetime: Some((epoch_count * EPOCH).into()),
         ..build_terms(12)
@@ -320,7 +320,7 @@ async fn issue_expiring_invoice(shop: &Device, epoch_count: u32) -> PaymentUri {
     PaymentUri::parse_payee(&entry.uri, shop.genesis().id()).unwrap()
 }
 
-fn save_invoice_payment(world: &World, invoice: &PaymentUri) {
+pub fn save_invoice_payment(world: &World, invoice: &PaymentUri) {
     let output = match invoice.tag_key {
         Some(_) => world.plan_income(0, invoice, 12, world.day()),
         None => invoice.plan_output(12),

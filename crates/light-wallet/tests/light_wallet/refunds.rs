@@ -22,7 +22,7 @@ const PRICE: u64 = 50;
 const FUNDS: u64 = 200;
 const KINDS: [WalletKind; 2] = [WalletKind::Scan, WalletKind::Light];
 
-async fn create_shop(world: &Arc<World>, kind: WalletKind, shard: ShardId) -> Device {
+pub async fn create_shop(world: &Arc<World>, kind: WalletKind, shard: ShardId) -> Device {
     let keys = KeySource::New { kind, shard };
     let shop = world.create_device(keys, ReadMethod::Query, None).await;
     let funder = world.create_funded_wallet(FUNDS + FEE).await;
@@ -36,7 +36,7 @@ async fn create_shop(world: &Arc<World>, kind: WalletKind, shard: ShardId) -> De
     shop
 }
 
-async fn pay_payee(
+pub async fn pay_payee(
     customer: &Device,
     payee: PaymentUri,
     amount: u64,
@@ -57,12 +57,12 @@ async fn pay_payee(
     customer.pay(&request, &options).await.unwrap().receipt
 }
 
-async fn buy_item(customer: &Device, shop: &Device) -> ReceiptNumber {
+pub async fn buy_item(customer: &Device, shop: &Device) -> ReceiptNumber {
     let invoice = shop.issue_request(RequestKind::Invoice).await;
     pay_payee(customer, invoice, PRICE, false).await.unwrap()
 }
 
-fn build_terms(receipt: ReceiptNumber, amount: u64) -> RefundTerms {
+pub fn build_terms(receipt: ReceiptNumber, amount: u64) -> RefundTerms {
     RefundTerms {
         sale: SaleSelector::Receipt(receipt),
         amount: Some(Amount(amount)),
@@ -73,7 +73,7 @@ fn build_terms(receipt: ReceiptNumber, amount: u64) -> RefundTerms {
     }
 }
 
-async fn pay_refund(shop: &Device, terms: RefundTerms) -> Result<PaymentStatus, &'static str> {
+pub async fn pay_refund(shop: &Device, terms: RefundTerms) -> Result<PaymentStatus, &'static str> {
     let options = build_options(WaitTarget::Settled);
     let payment = async {
         let refund = shop.sales().prepare_refund(terms, &options).await?;

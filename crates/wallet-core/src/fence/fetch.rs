@@ -8,7 +8,10 @@ use shardnote_api::ApiError;
 use shardnote_protocol::{fence::FenceRequest, header::Header};
 
 use crate::{
-    context::Context, error::GatewayFault, fence_tracker::VerifiedFence, gateways::Gateway,
+    context::Context,
+    error::GatewayFault,
+    fence_tracker::{VerifiedFence, read_clock_offset_ms},
+    gateways::Gateway,
 };
 
 /// One more than a gateway waits for votes.
@@ -19,9 +22,15 @@ const LIGHT_FAILOVER_EPOCH_COUNT: u32 = 3;
 /// Returns a new fence of the process.
 pub(super) async fn fetch_fence(context: &Context) -> Option<VerifiedFence> {
     let index = context.fences().begin_request();
+    let clock_offset_ms = read_clock_offset_ms(&*context.clock);
     let height = fetch_fenced_header(context).await?.height;
     (context.fences()).update(|state| state.final_height = state.final_height.max(height));
-    Some(VerifiedFence { index, height })
+    Some(VerifiedFence {
+        index,
+        height,
+        confirmed_at: context.clock.monotonic_time(),
+        clock_offset_ms,
+    })
 }
 
 /// Returns the block of the first valid fence of any gateway. It asks the next gateway after a failure

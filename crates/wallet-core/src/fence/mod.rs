@@ -9,7 +9,12 @@ mod schedule;
 use self::fetch::fetch_fence;
 pub(crate) use self::fetch::fetch_fenced_header;
 pub use self::schedule::FenceSchedule;
-use crate::{context::Context, error::Result, fence_tracker::FenceTracker, store::SyncState};
+use crate::{
+    context::Context,
+    error::Result,
+    fence_tracker::{FenceTracker, VerifiedFence},
+    store::SyncState,
+};
 
 /// How long a question waits for a polling task's next fence to pass.
 const WAIT_EPOCH_COUNT: u32 = 10;
@@ -17,6 +22,11 @@ const WAIT_EPOCH_COUNT: u32 = 10;
 /// Orders a question among the fences of a process: those from this index on are newer.
 #[derive(Clone, Copy)]
 pub struct Question(u64);
+
+/// Shows that the store has every transaction that was saved before the call began. Only
+/// [`Context::pass_fence`] creates one, and each decision that relies on the absence of a transaction
+/// takes one.
+pub struct PassedFence(());
 
 /// Declares that a task keeps polling the chain, until it is dropped.
 pub struct PollingGuard(Context);
@@ -39,6 +49,25 @@ impl Context {
         &self.account.fences
     }
 
+    /// Returns the height that the store must have for the wallet not to be stale, or `None` if the
+    /// process has no recent fence.
+    pub(crate) fn get_fence_height(&self) -> Option<u64> {
+        (self.fences()).get_passed_height(&*self.clock, self.get_epoch_duration(1))
+    }
+
+    /// Awaits `sync`, and fails with `stale` unless a fence that is newer than this call has passed.
+    pub async fn pass_fence<T>(
+        &self,
+        sync: impl Future<Output = Result<T>>,
+    ) -> Result<PassedFence> {
+        let question = self.begin_question();
+        sync.await?;
+        match self.read_sync_state_for(question).await?.is_stale {
+            true => Err(self.account.build_stale_error()),
+            false => Ok(PassedFence(())),
+        }
+    }
+
     pub fn begin_question(&self) -> Question {
         Question(self.fences().read(|state| state.request_count))
     }
@@ -57,9 +86,12 @@ impl Context {
         let fence = fetch_fence(self).await;
         let result = sync.await;
         let read_height = self.read_sync_state().await?.height;
-        let now = self.clock.monotonic_time();
+        let confirmed_at = self.clock.monotonic_time();
         self.fences().update(|state| match fence {
-            Some(fence) if fence.height <= read_height => state.record_pass(fence, now),
+            Some(fence) if fence.height <= read_height => state.record_pass(VerifiedFence {
+                confirmed_at,
+                ..fence
+            }),
             _ => state.record_failure(),
         });
         result

@@ -38,7 +38,7 @@ async fn fetch_fences(context: Context, interval: Duration) -> Infallible {
         let fence = fetch_fence(&context).await;
         let now = clock.monotonic_time();
         context.fences().update(|state| match fence {
-            Some(fence) => state.add_scheduled_fence(fence, now),
+            Some(fence) => state.add_scheduled_fence(fence),
             None => state.record_failure(),
         });
         due_at = match fence {

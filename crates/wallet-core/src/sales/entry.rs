@@ -31,7 +31,7 @@ pub struct SaleEntry {
     pub timestamp_ms: u64,
     /// When a cashier has confirmed it in this directory.
     pub confirmed_at_ms: Option<u64>,
-    /// The ledger time at which the return address expires. `None` if the payer has given none.
+    /// When the return address expires. An outage of the root postpones that. `None` if the payer has given none.
     pub returnable_until_ms: Option<u64>,
     /// The sum of the refunds that have reached the payer or still can. A till sees no refund, and has `None`.
     pub returned: Option<Amount>,
@@ -102,7 +102,9 @@ impl SaleEntry {
 
     fn from_history(store: &Store, sale: &Payment, entry: HistoryEntry) -> Result<Self> {
         let receipt = sale.receipt().expect("a sale is settled and private");
-        let return_request = store.read_return_request(sale)?;
+        let returnable_until_ms = (store.read_return_request(sale)?)
+            .and_then(|request| request.ledger_expiry_ms)
+            .map(|expiry_ms| store.estimate_timestamp_ms(expiry_ms));
         let refunds = store.list_sale_refunds(receipt)?.into_iter();
         let returned = Amount(store.sum_sale_refunds(receipt)?);
         Ok(Self {
@@ -113,7 +115,7 @@ impl SaleEntry {
             till: entry.till,
             timestamp_ms: entry.timestamp_ms,
             confirmed_at_ms: store.read_confirmation_time(receipt)?,
-            returnable_until_ms: return_request.and_then(|request| request.ledger_expiry_ms),
+            returnable_until_ms: returnable_until_ms.transpose()?,
             returned: store.account.till_key.is_none().then_some(returned),
             refunds: Vec::from_iter(refunds.map(|refund| RefundEntry {
                 id: refund.id.to_string(),

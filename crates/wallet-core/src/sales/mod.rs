@@ -59,11 +59,16 @@ impl Sales<'_> {
         self.0.context.read_store(read_sale).await
     }
 
-    /// Records that a cashier has accepted the sale. It fails the second time, so that one receipt buys once.
+    /// Syncs, and records that a cashier has accepted the sale. It fails the second time, so that one
+    /// receipt buys once, and if the sale has or may have a refund.
     pub async fn confirm_sale(&self, selector: SaleSelector) -> Result<SaleEntry> {
+        let fence = self.0.sync_past_fence().await?;
         let confirm_sale = move |store: &Store| {
             let sale = selector.find_sale(store)?;
-            store.confirm_sale(sale.receipt().expect("a sale is settled and private"))?;
+            store.confirm_sale(
+                sale.receipt().expect("a sale is settled and private"),
+                &fence,
+            )?;
             SaleEntry::read(store, sale)
         };
         self.0.context.write_store(confirm_sale).await

@@ -91,8 +91,7 @@ pub(super) async fn run_scanner(
             apply_blocks(store, ready_blocks, ready_epochs)
         });
         progress.height = commit.await?;
-        (context.account.fences)
-            .record_read_height(progress.height, context.clock.monotonic_time());
+        (context.account.fences).record_read_height(progress.height);
         progress.target_height = progress.target_height.max(progress.height);
         if let Some(callback) = on_progress {
             callback(progress);

@@ -158,7 +158,7 @@ impl ScanBackend {
         let scanner = run_scanner(context, &start, receiver, self.on_progress.as_ref());
         let ((outcome, download_end), ()) = try_join(download, scanner).await?;
         let state = context.read_sync_state().await?;
-        (context.fences()).record_read_height(state.height, clock.monotonic_time());
+        (context.fences()).record_read_height(state.height);
         times.pause_end = download_end + round_up_pause(clock.measure_since(download_end));
 
         match times.last_progress {

@@ -39,6 +39,7 @@ use crate::{
     backend::Backend,
     context::Context,
     error::{Result, WalletError},
+    fence::PassedFence,
     platform::Prover,
     storage::{Lease, LeaseName},
 };
@@ -102,6 +103,13 @@ impl Payer {
         let deadline =
             (context.clock.monotonic_time()).saturating_add(options.get_timeout(context));
         context.await_with_deadline(deadline, call).await
+    }
+
+    /// Syncs, and fails unless the wallet then has everything that was saved before this call.
+    pub async fn sync_past_fence(&self) -> Result<PassedFence> {
+        let (context, sync) = (&self.context, self.backend.sync_before_spend());
+        let sync = context.await_with_deadline(context.clock.monotonic_time(), sync);
+        context.pass_fence(sync).await
     }
 
     async fn list_expected_values(&self) -> Result<Vec<u64>> {

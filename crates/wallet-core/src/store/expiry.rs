@@ -17,6 +17,12 @@ impl SealTime {
         (self.ledger_time_ms.saturating_add(timestamp_ms)).saturating_sub(self.timestamp_ms)
     }
 
+    /// Returns the latest ledger time that a past `timestamp_ms` can have had. The root may have stalled
+    /// since, and ledger time starts at the date and only falls behind it.
+    fn to_latest_ledger_time_ms(&self, timestamp_ms: u64) -> Option<u64> {
+        (timestamp_ms < self.timestamp_ms).then_some(timestamp_ms.min(self.ledger_time_ms))
+    }
+
     fn to_timestamp_ms(&self, ledger_time_ms: u64) -> u64 {
         (self.timestamp_ms.saturating_add(ledger_time_ms)).saturating_sub(self.ledger_time_ms)
     }
@@ -79,10 +85,12 @@ impl Store<'_> {
             // a duration, a late result can also mean that the home shard is cut off.
             let is_root_misdated = by_root_ms.abs_diff(min_expiry_ms) > max_mint_lag_ms
                 && (by_root_ms < min_expiry_ms || matches!(lifetime, Lifetime::Relative { .. }));
-            match is_root_misdated {
-                true => min_expiry_ms,
-                false => by_root_ms,
-            }
+            let expiry_ms = if is_root_misdated {
+                min_expiry_ms
+            } else {
+                by_root_ms
+            };
+            expiry_ms.max(root.to_latest_ledger_time_ms(expires_at_ms).unwrap_or(0))
         }))
     }
 
@@ -105,10 +113,16 @@ impl Store<'_> {
 
     /// Returns the date after which [`Self::is_expiry_final`] holds, unless the root stalls before it.
     pub fn estimate_final_timestamp_ms(&self, request: &PaymentUri) -> Result<Option<u64>> {
+        let final_ms = self.get_final_time_ms(request);
+        (final_ms.map(|time_ms| self.estimate_timestamp_ms(time_ms))).transpose()
+    }
+
+    /// Returns the date at which the root reaches `ledger_time_ms`, unless it stalls before that.
+    pub fn estimate_timestamp_ms(&self, ledger_time_ms: u64) -> Result<u64> {
         let seal_times = self.read_seal_times()?;
-        Ok(self
-            .get_final_time_ms(request)
-            .map(|time_ms| seal_times.map_or(time_ms, |[_, root]| root.to_timestamp_ms(time_ms))))
+        Ok(seal_times.map_or(ledger_time_ms, |[_, root]| {
+            root.to_timestamp_ms(ledger_time_ms)
+        }))
     }
 
     /// Records the save time of the batch of the incoming payment with `commitment`.

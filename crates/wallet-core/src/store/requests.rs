@@ -7,7 +7,7 @@ use super::{
     Store,
     sql::{Blob, ToSql},
 };
-use crate::{error::Result, order_tag::OrderTag};
+use crate::{error::Result, fence::PassedFence, order_tag::OrderTag};
 
 /// When payers' wallets start to refuse a request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -107,7 +107,7 @@ impl Store<'_> {
         )
     }
 
-    pub fn mark_request_cancelled(&self, id: &PaymentId) -> Result<()> {
+    pub fn mark_request_cancelled(&self, id: &PaymentId, _: &PassedFence) -> Result<()> {
         let sql = "INSERT OR IGNORE INTO cancelled_requests VALUES (?1)";
         self.sql.execute_statement(sql, &[&Blob(id)])
     }

@@ -8,6 +8,7 @@ use shardnote_protocol::{
 use super::{Store, sql::Blob};
 use crate::{
     error::{Result, WalletError},
+    fence::PassedFence,
     orders::decrypt_order_id,
     payment::Payment,
     receipt::ReceiptNumber,
@@ -57,7 +58,7 @@ impl Store<'_> {
     }
 
     /// Fails if the sale with `receipt` has a refund, or is confirmed already.
-    pub fn confirm_sale(&self, receipt: ReceiptNumber) -> Result<()> {
+    pub fn confirm_sale(&self, receipt: ReceiptNumber, _: &PassedFence) -> Result<()> {
         if self.sum_sale_refunds(receipt)? > 0 {
             return Err(WalletError::SaleReturned);
         }

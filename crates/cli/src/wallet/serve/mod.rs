@@ -3,6 +3,7 @@
 mod allocator;
 mod approvals;
 mod commands;
+mod coverage;
 mod database;
 mod document;
 mod error;

@@ -19,8 +19,8 @@ use crate::wallet::{
 struct Balance {
     #[serde(flatten)]
     result: BalanceResult,
-    /// What a payer needs to pay this wallet.
-    address: String,
+    /// What a payer needs to pay this wallet. Null once the wallet has moved.
+    address: Option<String>,
     note_count: usize,
 }
 
@@ -37,9 +37,13 @@ async fn get_balance(State(service): State<Service>) -> Reply<Balance> {
         false => wallet.sync().await?,
     };
     let sync = SyncResult::read(wallet, state).await?;
+    let request = match sync.has_moved {
+        true => None,
+        false => Some(wallet.read_default_request().await?),
+    };
     Ok(Json(Balance {
         result: BalanceResult::read(wallet, sync).await?,
-        address: (wallet.read_default_request().await?).to_payee_text(wallet.genesis().id()),
+        address: request.map(|request| request.to_payee_text(wallet.genesis().id())),
         note_count: wallet.sweeper().count_notes().await?,
     }))
 }

@@ -11,6 +11,7 @@ use utoipa_axum::routes;
 use crate::wallet::{
     books::parse_time_zone,
     serve::{
+        coverage::Coverage,
         error::HttpError,
         extract::{Json, Path, Query, Reply, parse_id},
         router::Api,
@@ -61,20 +62,13 @@ struct SaleQuery {
     after: Option<String>,
 }
 
-/// How new a result is.
-#[derive(Serialize, ToSchema)]
-struct Coverage {
-    /// The result includes the home shard's blocks up to this height.
-    as_of: u64,
-    /// Whether newer blocks may exist.
-    stale: bool,
-}
-
 #[derive(Serialize, ToSchema)]
 struct RequestPage {
     requests: Vec<RequestEntry>,
     /// Null on the last page.
     next: Option<String>,
+    #[serde(flatten)]
+    coverage: Coverage,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -120,19 +114,6 @@ impl ScopeQuery {
     }
 }
 
-/// Syncs, unless `continues_list` is set: a later page need not be newer than the first.
-async fn sync_wallet(service: &Service, continues_list: bool) -> Result<Coverage, HttpError> {
-    let _permit = service.acquire_sync_permit()?;
-    let state = match continues_list {
-        true => service.wallet.read_sync_state().await?,
-        false => service.wallet.sync().await?,
-    };
-    Ok(Coverage {
-        as_of: state.height,
-        stale: state.is_stale,
-    })
-}
-
 /// Returns up to 1,000 requests of this directory, oldest first
 #[utoipa::path(get, path = "/v1/requests", params(RequestQuery), responses((status = 200, body = RequestPage)))]
 async fn list_requests(
@@ -141,23 +122,27 @@ async fn list_requests(
 ) -> Reply<RequestPage> {
     let status = parse_parameter(query.status, "status")?;
     let after = parse_parameter(query.after, "after")?;
-    sync_wallet(&service, after.is_some()).await?;
+    let coverage = service.sync_for_page(after.is_some()).await?;
     let requests = (service.wallet.list_request_page(status, after, PAGE_SIZE)).await?;
     let next = requests.get(PAGE_SIZE - 1).map(|entry| entry.id.clone());
-    Ok(Json(RequestPage { requests, next }))
+    Ok(Json(RequestPage {
+        requests,
+        next,
+        coverage,
+    }))
 }
 
 /// Withdraws an unpaid invoice
 ///
 /// A payer who holds the invoice can still pay it until it expires; it is then `paid_late`.
-/// 409 request_already_paid: refund it instead.
+/// 409 request_already_paid: refund it instead. 503: the wallet cannot rule out a payment.
 #[utoipa::path(post, path = "/v1/requests/{id}/cancel", responses((status = 200, body = RequestEntry)))]
 async fn cancel_request(
     State(service): State<Service>,
     Path(id): Path<String>,
 ) -> Reply<RequestEntry> {
     let id = parse_id(&id)?;
-    sync_wallet(&service, false).await?;
+    let _permit = service.acquire_sync_permit()?;
     Ok(Json(service.wallet.cancel_request(id).await?))
 }
 
@@ -182,7 +167,7 @@ async fn list_sales(
     }
     .into_scope()?;
     let after = parse_parameter(after, "after")?;
-    let coverage = sync_wallet(&service, after.is_some()).await?;
+    let coverage = service.sync_for_page(after.is_some()).await?;
     let sales = (service.wallet.sales().list_sales(scope, after, PAGE_SIZE)).await?;
     let next = sales
         .get(PAGE_SIZE - 1)
@@ -201,7 +186,7 @@ async fn get_statement(
     Query(query): Query<ScopeQuery>,
 ) -> Reply<StatementResult> {
     let scope = query.into_scope()?;
-    let coverage = sync_wallet(&service, false).await?;
+    let coverage = service.sync_for_read().await?;
     let statement = service.wallet.sales().build_statement(scope).await?;
     Ok(Json(StatementResult {
         statement,

@@ -25,7 +25,11 @@ pub(super) fn add_routes(api: &mut Api) {
     (status = 503, body = Health, description = "Any other status"),
 ))]
 async fn get_health(State(service): State<Service>) -> (StatusCode, Json<Health>) {
-    let status = service.poll_receiver.borrow().condition;
+    // A poll of silent gateways ends long after the wallet has become stale.
+    let status = match service.poll_receiver.borrow().condition {
+        Condition::Current if !service.wallet.has_recent_fence() => Condition::Stale,
+        condition => condition,
+    };
     let status_code = match status {
         Condition::Current => StatusCode::OK,
         _ => StatusCode::SERVICE_UNAVAILABLE,

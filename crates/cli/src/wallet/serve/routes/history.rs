@@ -16,6 +16,7 @@ use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::routes;
 
 use crate::wallet::serve::{
+    coverage::Coverage,
     error::HttpError,
     extract::{Json, Query, Reply},
     router::Api,
@@ -49,8 +50,8 @@ struct HistoryPage {
     payments: Vec<PageEntry>,
     /// The cursor of the next page.
     next: u64,
-    /// The answer includes everything up to the home shard's block with this height.
-    as_of: u64,
+    #[serde(flatten)]
+    coverage: Coverage,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -77,7 +78,7 @@ async fn list_payments(
     State(service): State<Service>,
     Query(query): Query<HistoryPageQuery>,
 ) -> Reply<HistoryPage> {
-    let as_of = service.wallet.read_sync_state().await?.height;
+    let coverage = service.sync_for_read().await?;
     let (cursors, payments): (Vec<_>, Vec<_>) = match query.events {
         true => (service.feed.read_events(query.after).await?.into_iter())
             .map(|(cursor, event)| {
@@ -110,7 +111,7 @@ async fn list_payments(
     Ok(Json(HistoryPage {
         payments,
         next,
-        as_of,
+        coverage,
     }))
 }
 

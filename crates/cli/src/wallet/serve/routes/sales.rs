@@ -1,7 +1,7 @@
 //! One sale: its lookup, its confirmation and its refunds.
 
 use axum::{Extension, extract::State};
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 use shardnote_protocol::amount::Amount;
 use shardnote_wallet::{PaymentOptions, RefundTerms, SaleEntry, SaleSelector, WalletError};
 use utoipa::ToSchema;
@@ -12,6 +12,7 @@ use crate::wallet::{
     sales::{PreparedRefund, RefundResult},
     serve::{
         approvals::{Spender, SpendingPayee},
+        coverage::Coverage,
         error::HttpError,
         extract::{IdempotencyKey, Json, Path, Query, Reply, WaitQuery, parse_memo},
         router::Api,
@@ -31,6 +32,14 @@ struct NewRefund {
     memo: Option<String>,
 }
 
+#[derive(Serialize, ToSchema)]
+struct SaleResult {
+    #[serde(flatten)]
+    sale: SaleEntry,
+    #[serde(flatten)]
+    coverage: Coverage,
+}
+
 pub(super) fn add_routes(api: &mut Api) {
     // The ledger shows every receipt number, so a lookup by one can read all sales.
     api.add_route(&[Scope::Read], routes!(get_sale));
@@ -43,42 +52,48 @@ fn parse_receipt(text: &str) -> Result<SaleSelector, HttpError> {
     Ok(SaleSelector::Receipt(receipt))
 }
 
-/// Rule FENCE-4: only a sync shows that the wallet lacks a sale.
-async fn find_sale(service: &Service, selector: SaleSelector) -> Result<SaleEntry, HttpError> {
-    let wallet = &service.wallet;
-    if let Ok(sale) = wallet.sales().get_sale(selector.clone()).await {
-        return Ok(sale);
-    }
-    let _permit = service.acquire_sync_permit()?;
-    let is_stale = wallet.sync().await?.is_stale;
-    Ok(match wallet.sales().get_sale(selector).await {
-        Err(WalletError::UnknownSale) if is_stale => Err(WalletError::Stale {
-            shard: wallet.shard(),
-        }),
-        sale => sale,
-    }?)
-}
-
 /// Returns the incoming payment with a receipt number, and its refunds
-#[utoipa::path(get, path = "/v1/sales/{receipt}", responses((status = 200, body = SaleEntry)))]
-async fn get_sale(State(service): State<Service>, Path(receipt): Path<String>) -> Reply<SaleEntry> {
-    Ok(Json(find_sale(&service, parse_receipt(&receipt)?).await?))
+#[utoipa::path(get, path = "/v1/sales/{receipt}", responses((status = 200, body = SaleResult)))]
+async fn get_sale(
+    State(service): State<Service>,
+    Path(receipt): Path<String>,
+) -> Reply<SaleResult> {
+    let (wallet, selector) = (&service.wallet, parse_receipt(&receipt)?);
+    // Rule TILL-3: a till lists no refunds, and a request would show the time of a sale.
+    if wallet.is_till()
+        && let Ok(sale) = wallet.sales().get_sale(selector.clone()).await
+    {
+        let coverage = wallet.read_sync_state().await?.into();
+        return Ok(Json(SaleResult { sale, coverage }));
+    }
+    let coverage = service.sync_for_read().await?;
+    match wallet.sales().get_sale(selector).await {
+        Err(WalletError::UnknownSale) if coverage.is_stale() => {
+            Err(wallet.context().account.build_stale_error().into())
+        }
+        sale => Ok(Json(SaleResult {
+            sale: sale?,
+            coverage,
+        })),
+    }
 }
 
 /// Records that a cashier has accepted a sale
 ///
 /// The token also needs the scope `read`. 404 unknown_sale: the payment has not arrived. 409 sale_already_confirmed: this directory has
-/// confirmed it before, at the time in the message. 409 sale_returned: it has a refund.
-#[utoipa::path(post, path = "/v1/sales/{receipt}/confirm", responses((status = 200, body = SaleEntry)))]
+/// confirmed it before, at the time in the message. 409 sale_returned: it has a refund. 503: the wallet cannot rule out a refund.
+#[utoipa::path(post, path = "/v1/sales/{receipt}/confirm", responses((status = 200, body = SaleResult)))]
 async fn confirm_sale(
     State(service): State<Service>,
     Extension(caller): Extension<Caller>,
     Path(receipt): Path<String>,
-) -> Reply<SaleEntry> {
+) -> Reply<SaleResult> {
     caller.check_scopes(&[Scope::Read])?;
     let selector = parse_receipt(&receipt)?;
-    find_sale(&service, selector.clone()).await?;
-    Ok(Json(service.wallet.sales().confirm_sale(selector).await?))
+    let _permit = service.acquire_sync_permit()?;
+    let sale = service.wallet.sales().confirm_sale(selector).await?;
+    let coverage = service.wallet.read_sync_state().await?.into();
+    Ok(Json(SaleResult { sale, coverage }))
 }
 
 /// Returns all or part of a sale to its payer, and waits

@@ -1,0 +1,143 @@
+//! Rule FENCE-4: a shop decides nothing from a view that may lack another copy's transaction.
+
+use std::sync::atomic::Ordering;
+
+use shardnote_protocol::{
+    keys::WalletKind,
+    request::RequestKind::{Invoice, Standing},
+};
+use shardnote_wallet_core::SaleSelector;
+
+use crate::{
+    gateway::Fault,
+    harness::{EPOCH, HOME_SHARD, REMOTE_SHARD, World},
+    orders::{build_terms, issue_invoice},
+    refunds::{self, buy_item, create_shop, pay_refund},
+};
+
+const KINDS: [WalletKind; 2] = [WalletKind::Scan, WalletKind::Light];
+
+#[tokio::test(start_paused = true)]
+async fn no_copy_confirms_a_sale_that_another_has_refunded() {
+    for kind in KINDS {
+        let world = World::start().await;
+        let office = create_shop(&world, kind, HOME_SHARD).await;
+        let customer = world.create_funded_wallet(200).await;
+        let refunded = buy_item(&customer, &office).await;
+        let kept = buy_item(&customer, &office).await;
+        let counter = office.copy_database();
+        let height = counter.sync().await.unwrap().height;
+        let confirm_sale = async |receipt| {
+            let sales = counter.sales();
+            let result = sales.confirm_sale(SaleSelector::Receipt(receipt)).await;
+            result.map(drop).map_err(|error| error.code())
+        };
+        let terms = refunds::build_terms(refunded, 10);
+        pay_refund(&office, terms).await.unwrap();
+
+        world.set_all_faults(Some(Fault::Stale { height }));
+        assert!(confirm_sale(refunded).await.is_err(), "{kind:?}");
+        assert!(confirm_sale(kept).await.is_err(), "{kind:?}");
+        world.set_all_faults(None);
+        assert_eq!(confirm_sale(refunded).await, Err("sale_returned"));
+        assert_eq!(confirm_sale(kept).await, Ok(()));
+        assert_eq!(confirm_sale(kept).await, Err("sale_already_confirmed"));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn paid_invoice_is_not_cancelled_through_gateways_that_are_behind() {
+    for kind in KINDS {
+        let world = World::start().await;
+        let shop = create_shop(&world, kind, HOME_SHARD).await;
+        let customer = world.create_funded_wallet(200).await;
+        let invoice = issue_invoice(&shop, 12).await;
+        let height = shop.sync().await.unwrap().height;
+        refunds::pay_payee(&customer, invoice, 12, false).await;
+
+        world.set_all_faults(Some(Fault::Stale { height }));
+        assert!(shop.cancel_request(build_terms(12).id).await.is_err());
+        world.set_all_faults(None);
+        let error = shop.cancel_request(build_terms(12).id).await.unwrap_err();
+        assert_eq!(error.code(), "request_already_paid", "{kind:?}");
+    }
+}
+
+/// The monotonic clock does not count a suspend, and the wall clock does.
+#[tokio::test(start_paused = true)]
+async fn wallet_is_stale_after_a_system_suspend() {
+    for kind in KINDS {
+        let world = World::start().await;
+        let phone = world.create_wallet_of_kind(kind).await;
+        phone.sync().await.unwrap();
+        assert!(phone.has_recent_fence());
+        world.clock_offset_ms.store(35_000, Ordering::Relaxed);
+        assert!(phone.read_sync_state().await.unwrap().is_stale, "{kind:?}");
+        assert!(!phone.sync().await.unwrap().is_stale);
+    }
+}
+
+/// Rule MOVE-3.
+#[tokio::test(start_paused = true)]
+async fn device_that_has_not_synced_since_a_move_issues_nothing() {
+    for kind in KINDS {
+        let world = World::start().await;
+        let old = world.create_funded_wallet_of(kind, 100).await;
+        let copies = [(); 2].map(|()| old.copy_database());
+        copies[1].sync().await.unwrap();
+        crate::moves::move_to_new_wallet(&old, kind).await;
+        let results = [
+            copies[0].check_not_moved().await,
+            copies[1].issue_entry(Standing, None).await.map(drop),
+        ];
+        let codes = results.map(|result| result.map_err(|error| error.code()));
+        assert_eq!(codes, [Err("wallet_moved"); 2], "{kind:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn wallet_without_a_gateway_still_gives_its_address() {
+    for kind in KINDS {
+        let world = World::start().await;
+        let phone = world.create_wallet_of_kind(kind).await;
+        for fault in [Fault::Unreachable, Fault::Silent] {
+            world.set_all_faults(Some(fault));
+            phone.check_not_moved().await.unwrap();
+        }
+    }
+}
+
+/// A sync before each sale would multiply the gateways' cost of a payment, and show its time.
+///
+/// Trigger: A light wallet moves while its server or web app runs on another device.
+/// Effect: Until its next sync, within 60 epochs, that device still issues invoices for new sales.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the running copy has issued an invoice")]
+async fn running_light_copy_issues_no_invoice_just_after_a_move() {
+    let world = World::start().await;
+    let old = world.create_funded_wallet(100).await;
+    let copy = old.copy_database();
+    copy.sync().await.unwrap();
+    crate::moves::move_to_new_wallet(&old, WalletKind::Light).await;
+    let result = copy.issue_entry(Invoice, None).await;
+    assert!(result.is_err(), "the running copy has issued an invoice");
+}
+
+/// Rule LIGHT-8. Two devices give their next invoices one tag key, so the customer's counter is 1.
+#[tokio::test(start_paused = true)]
+async fn new_sale_sees_a_customer_who_has_paid_another_device() {
+    let world = World::start().await;
+    let phone = world.create_wallet().await;
+    let tablet = phone.copy_database();
+    tablet.sync().await.unwrap();
+    let first_invoice = phone.issue_request(Invoice).await;
+    world.pay_request(&first_invoice, 5).await;
+    let (entry, invoice) = tablet.issue_entry(Invoice, None).await.unwrap();
+    assert_eq!(invoice.tag_key, first_invoice.tag_key);
+    let pay_invoice = async {
+        world.wait_for_epochs(2).await;
+        world.save_income(REMOTE_SHARD, &invoice, 7);
+    };
+    let watch = tablet.watch_request(entry.id.parse().unwrap(), 10 * EPOCH, |_| {});
+    assert_eq!(tokio::join!(watch, pay_invoice).0.unwrap().received.0, 7);
+}
