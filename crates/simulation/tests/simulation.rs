@@ -131,6 +131,16 @@ fn added_chains_become_active_under_faults() {
     assert!(result.counts["added_shard"] >= 3 && result.counts["added_zone"] > 0);
 }
 
+/// In these seeds, zone nodes start while their history is unreadable. That halted the zone.
+#[test]
+fn seeds_that_have_failed_keep_every_promise() {
+    for seed in [5398, 5441] {
+        let result = SETUP.simulate_seed(seed, &OPTIONS);
+        assert_eq!(result.violations, Vec::<String>::new(), "seed={seed}");
+        assert!(result.counts["unreadable_history"] > 0, "seed={seed}");
+    }
+}
+
 #[test]
 fn seed_replays_the_same_run() {
     let options = SimulationOptions {

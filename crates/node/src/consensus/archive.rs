@@ -38,6 +38,9 @@ pub(super) struct MarshalArchive {
 #[derive(Default)]
 struct Contents {
     stored_height: u64,
+    /// The block at `stored_height`, which is the parent of the next proposals. Marshal never fetches it
+    /// twice, so a lookup that fails in a damaged history would withhold every later vote.
+    head_block: Option<Arc<ConsensusBlock>>,
     /// The finalized blocks above `stored_height`, possibly with gaps.
     pending_blocks: BTreeMap<u64, Arc<ConsensusBlock>>,
     /// The heights of the pending and the served blocks.
@@ -50,6 +53,14 @@ impl Contents {
         match identifier {
             Identifier::Index(height) => Some(height),
             Identifier::Key(digest) => self.heights.get(digest).copied(),
+        }
+    }
+
+    /// Returns the block at `height` if it is in memory.
+    fn find_block(&self, height: u64) -> Option<Arc<ConsensusBlock>> {
+        match height == self.stored_height {
+            true => self.head_block.clone(),
+            false => self.pending_blocks.get(&height).cloned(),
         }
     }
 
@@ -73,6 +84,17 @@ impl Contents {
     }
 }
 
+/// Rule PRUNE-1. Backfill after a long outage can store a pruned block close to the head, and a peer
+/// would block the node that sent it.
+fn read_stored_block(
+    chain: &FinalizedChain,
+    height: u64,
+    committee: &Set<PublicKey>,
+) -> Option<Arc<ConsensusBlock>> {
+    let block = (chain.read_block(height)).filter(|block| !block.body.is_pruned())?;
+    Some(Arc::new(ConsensusBlock::new(Arc::new(block), committee)))
+}
+
 impl MarshalArchive {
     pub fn new(
         chain: FinalizedChain,
@@ -83,6 +105,7 @@ impl MarshalArchive {
         let stored_height = head.height();
         let mut contents = Contents {
             stored_height,
+            head_block: read_stored_block(&chain, stored_height, &committee),
             ..Contents::default()
         };
         let mut insert_header = |height, digest, certificate: Option<&Certificate>| {
@@ -128,10 +151,11 @@ impl MarshalArchive {
         self.contents.wait_for(find_run).await
     }
 
-    /// Drops the copies of blocks up to `stored_height`, which the store now holds.
+    /// Drops the copies of blocks below `stored_height`. The store now holds the blocks up to it.
     pub fn release_blocks(&self, stored_height: u64) {
         self.contents.update(|contents| {
             let first_served_height = stored_height.saturating_sub(SERVED_BLOCK_COUNT);
+            contents.head_block = contents.find_block(stored_height);
             contents.stored_height = stored_height;
             contents.pending_blocks = contents.pending_blocks.split_off(&(stored_height + 1));
             contents.finalizations = contents.finalizations.split_off(&first_served_height);
@@ -150,6 +174,8 @@ impl Blocks for MarshalArchive {
             if !contents.has_block(height) {
                 contents.pending_blocks.insert(height, block.clone());
                 contents.heights.insert(digest, height);
+            } else if height == contents.stored_height {
+                contents.head_block.get_or_insert_with(|| block.clone());
             }
         });
         Ok(self)
@@ -160,20 +186,14 @@ impl Blocks for MarshalArchive {
     }
 
     async fn get(&self, id: Identifier<'_, Digest>) -> Result<Option<Self::Block>, StoreError> {
-        let (stored_height, pending_block) = self.contents.read(|contents| {
+        let (stored_height, block) = self.contents.read(|contents| {
             let height = contents.find_height(id);
             (
                 height.filter(|height| *height <= contents.stored_height),
-                height.and_then(|height| contents.pending_blocks.get(&height).cloned()),
+                height.and_then(|height| contents.find_block(height)),
             )
         });
-        let Some(height) = stored_height else {
-            return Ok(pending_block);
-        };
-        // Rule PRUNE-1. Backfill after a long outage can store a pruned block this close to the
-        // head, and a peer would block the node that sent it.
-        let block = (self.chain.read_block(height)).filter(|block| !block.body.is_pruned());
-        Ok(block.map(|block| Arc::new(ConsensusBlock::new(Arc::new(block), &self.committee))))
+        Ok(block.or_else(|| read_stored_block(&self.chain, stored_height?, &self.committee)))
     }
 
     async fn prune(self, _min_height: Height) -> Result<Self, StoreError> {

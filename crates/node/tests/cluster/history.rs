@@ -43,6 +43,31 @@ fn latent_damage_on_all_nodes_is_repaired_while_they_vote() {
     });
 }
 
+/// Only node 0 can read the head's block when the nodes start, and a quorum needs all of them.
+#[test]
+fn nodes_that_start_with_an_unreadable_history_vote() {
+    run_shard(63, async |shard| {
+        shard.run_load(2000).await;
+        shard.crash_nodes(7..10).await;
+        shard.sleep_ms(500).await;
+        // A start syncs the store, after which the log no longer has the head's block.
+        for is_unreadable in [false, true] {
+            shard.crash_nodes(0..7).await;
+            for index in 1..7 {
+                let disk = &shard.cluster.disks[&get_peer(index)];
+                disk.history.set_unreadable(is_unreadable);
+            }
+            shard.start_nodes(0..7).await;
+            shard.wait_until_voting().await;
+        }
+        shard.wait_for_progress().await;
+        for disk in shard.cluster.disks.values() {
+            disk.history.set_unreadable(false);
+        }
+        shard.wait_for_progress().await;
+    });
+}
+
 /// Requests that nodes 0 and 2 send to node 1 beside their own, and the responses to them.
 struct Requesters {
     senders: Vec<Box<dyn Fn(Option<u64>)>>,
