@@ -134,8 +134,21 @@ pub struct ChainTip {
     pub height: u64,
     pub timestamp_ms: u64,
     /// Rule HISTORY-1: the gateway holds no block above this height, not even a damaged one. It is
-    /// `None` while a file of unknown heights cannot be read.
+    /// `None` while a file of unknown heights cannot be read, or an ingest process does not answer.
     pub claimed_height: Option<u64>,
+}
+
+impl ChainTip {
+    /// Tells whether the gateway can read no block of the chain, but may hold some. Such a tip is a
+    /// failure of the gateway, and never shows an empty chain.
+    pub fn is_unknown(&self) -> bool {
+        self.height == 0 && self.claimed_height.is_none()
+    }
+
+    /// Rule HISTORY-1: tells whether the gateway may hold a block above `height`.
+    pub fn may_exceed(&self, height: u64) -> bool {
+        (self.claimed_height).is_none_or(|claimed_height| claimed_height.max(self.height) > height)
+    }
 }
 
 /// Asks for the newest blocks of `heights` that fit one message. The response is empty if the server

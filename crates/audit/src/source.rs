@@ -63,7 +63,12 @@ impl BlockSource for GatewaySource {
 
     fn fetch_tip_height(&self, chain: ChainId) -> Result<u64, ApiError> {
         let tips = self.runtime.block_on(self.client.list_chain_tips())?;
-        Ok((tips.iter().find(|tip| tip.chain == chain)).map_or(0, |tip| tip.height))
+        match tips.iter().find(|tip| tip.chain == chain) {
+            Some(tip) if tip.is_unknown() => Err(ApiError::NotFound {
+                detail: format!("the gateway can read no block of chain={chain}"),
+            }),
+            tip => Ok(tip.map_or(0, |tip| tip.height)),
+        }
     }
 
     fn fetch_blocks(

@@ -232,8 +232,9 @@ impl UpstreamPool {
         futures::executor::block_on(task).unwrap_or_else(|_| Err(build_unreachable_error()))
     }
 
-    /// Returns the highest tip of each chain among the ingest processes that answer in time.
-    pub async fn list_stored_tips(&self) -> Vec<ChainTip> {
+    /// Returns the highest tip of each chain among the ingest processes that answer in time. While
+    /// one does not, every chain of `genesis` is listed, and none has a claimed height.
+    pub async fn list_stored_tips(&self, genesis: &Genesis) -> Vec<ChainTip> {
         let answering =
             (self.upstreams.iter()).filter(|upstream| upstream.health.borrow().is_some());
         let calls = answering
@@ -241,13 +242,18 @@ impl UpstreamPool {
         let answers = Vec::from_iter(join_all(calls).await.into_iter().flatten());
         // Rule HISTORY-1: a process that does not answer may hold any height.
         let is_complete = answers.len() == self.upstreams.len();
-        let mut tips = BTreeMap::new();
+        let create_unknown_tip = |chain| ChainTip {
+            chain,
+            height: 0,
+            timestamp_ms: genesis.timestamp_ms,
+            claimed_height: None,
+        };
+        let unknown_chains = genesis.list_chains().filter(|_| !is_complete);
+        let mut tips =
+            BTreeMap::from_iter(unknown_chains.map(|chain| (chain, create_unknown_tip(chain))));
         for tip in answers.into_iter().flatten() {
             let other = *tips.get(&tip.chain).unwrap_or(&tip);
-            let claims = tip
-                .claimed_height
-                .zip(other.claimed_height)
-                .filter(|_| is_complete);
+            let claims = (tip.claimed_height.zip(other.claimed_height)).filter(|_| is_complete);
             let newest = std::cmp::max_by_key(tip, other, |tip| tip.height);
             let claimed_height = claims.map(|(first, second)| first.max(second));
             tips.insert(

@@ -272,13 +272,17 @@ fn list_unknown_sources<'a>(
         sources.extend(causes.into_iter().flatten().map(|cause| (node, cause)));
     }
     for (archive, tip) in tips {
-        let cause = match tip {
-            Err(_) => Silent,
-            Ok(Some(tip)) if may_exceed_base(tip.claimed_height) => Damaged,
-            Ok(Some(tip)) if tip.height > 0 => continue,
-            Ok(_) => Empty,
+        let causes: &[_] = match (archive, tip) {
+            (_, Err(_)) => &[Silent],
+            // The tip does not tell an unreadable file from an ingest process that does not answer.
+            (Source::Gateway(_), Ok(Some(tip))) if tip.claimed_height.is_none() => {
+                &[Silent, Damaged]
+            }
+            (_, Ok(Some(tip))) if tip.may_exceed(base.height) => &[Damaged],
+            (_, Ok(Some(tip))) if tip.height > 0 => &[],
+            (_, Ok(_)) => &[Empty],
         };
-        sources.push((*archive, cause));
+        sources.extend(causes.iter().map(|cause| (*archive, *cause)));
     }
     for (chain, seats) in other_chains {
         if seats.list_answers().count() < QUORUM_SIZE {

@@ -302,7 +302,8 @@ async fn observe_gateway(
                 },
             )
         };
-        let mut tips = BTreeMap::from_iter(tips.into_iter().flatten().map(convert_tip));
+        let tips = tips.into_iter().flatten().filter(|tip| !tip.is_unknown());
+        let mut tips = BTreeMap::from_iter(tips.map(convert_tip));
         tips.insert(ChainId::Root, ledger.root_tip);
         let problems = health.clone().unwrap_or_default();
         // The tips are not certified, so a faulty gateway could postpone the verdict forever.

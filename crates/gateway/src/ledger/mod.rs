@@ -157,7 +157,7 @@ impl Ledger {
     pub async fn list_stored_tips(&self) -> Vec<ChainTip> {
         match &self.source {
             Source::Archive(reader) => reader.archive.list_stored_tips(),
-            Source::Ingest(pool) => pool.list_stored_tips().await,
+            Source::Ingest(pool) => pool.list_stored_tips(&self.genesis).await,
         }
     }
 

@@ -271,7 +271,14 @@ async fn a_new_serving_process_answers_for_a_stopped_shard_and_reports_a_lost_pa
     })
     .await;
     let tips = split.client().list_chain_tips().await.unwrap();
-    assert!(tips.len() == 3 && tips.iter().all(|tip| tip.claimed_height.is_none()));
+    // Rule HISTORY-1: the stopped processes may hold any block, so no chain is omitted or complete.
+    let chains = split.operators.network.genesis.list_chains();
+    assert!(chains.eq(tips.iter().map(|tip| tip.chain)), "{tips:?}");
+    for tip in tips {
+        assert_eq!(tip.claimed_height, None, "{tip:?}");
+        let has_no_copy = ["zone-1", "shard-1"].contains(&&*tip.chain.to_string());
+        assert_eq!(tip.is_unknown(), has_no_copy, "{tip:?}");
+    }
 }
 
 /// Rule RESTART-2. The second network has the same genesis, and continues the root from an earlier block.

@@ -120,7 +120,17 @@ impl<E: Runtime> Recovery<E> {
         let tips = gateway.list_chain_tips().await?;
         let head = self.replica.chain.head();
         let tip = tips.iter().find(|tip| tip.chain == head.state.header.chain);
-        Ok((tip.map(|tip| tip.height)).filter(|height| *height > head.height()))
+        match tip {
+            Some(tip) if tip.height > head.height() => Ok(Some(tip.height)),
+            // Rule HISTORY-1.
+            Some(tip) if tip.may_exceed(head.height()) => Err(ApiError::NotFound {
+                detail: format!(
+                    "the gateway cannot read its blocks above height={}",
+                    tip.height
+                ),
+            }),
+            _ => Ok(None),
+        }
     }
 
     /// Executes the blocks that the gateways serve until the head has reached `min_view`. It starts no

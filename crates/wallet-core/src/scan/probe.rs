@@ -45,7 +45,9 @@ async fn probe_gateway(context: &Context, gateway: &Gateway) -> Result<Probe, Ga
         gateway.retry_while_overloaded(|| client.get_network_status())
     );
     let home_chain = ChainId::Shard(context.shard());
-    let home_tip = tips?.into_iter().find(|tip| tip.chain == home_chain);
+    let home_tip = tips?
+        .into_iter()
+        .find(|tip| tip.chain == home_chain && !tip.is_unknown());
     // Without the root, a gateway still serves same-shard payments.
     let status = status.ok();
     if let Some(status) = &status {
