@@ -72,7 +72,7 @@ pub struct BlockBuilder<'a> {
     /// A shard reaches version 4 only through a mint, so its block can have a lower version.
     max_version: BlockVersion,
     tier: TierBuilder<'a>,
-    cited: CitedCommitteesBuilder<'a>,
+    pub(crate) cited: CitedCommitteesBuilder<'a>,
     pub(crate) recovery: RecoveryBuilder<'a>,
     stamp: StampBuilder,
     entries_size: usize,
@@ -217,9 +217,10 @@ impl<'a> BlockBuilder<'a> {
     }
 
     /// Lets the builder attach the key changes that reports and mints need. A leader passes the
-    /// `tracker` that has verified them.
+    /// `tracker` that has verified them, and the builder then refuses each entry for which a voter with
+    /// the same knowledge would withhold its vote (rule SEAT-8).
     pub fn use_committees(&mut self, tracker: &'a CommitteeTracker) {
-        self.cited.tracker = Some(tracker);
+        (self.cited.tracker, self.cited.voter) = (Some(tracker), Some(tracker));
     }
 
     /// Makes the block full at `max_size` bytes of entries. The first entry always fits, as far as

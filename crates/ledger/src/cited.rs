@@ -48,6 +48,8 @@ pub(crate) struct CitedCommitteesBuilder<'a> {
     pub state: Arc<CitedCommittees>,
     /// Supplies the changes that a leader attaches. Execution has none.
     pub tracker: Option<&'a CommitteeTracker>,
+    /// Refuses the entries for which a voter with its knowledge would withhold its vote. Execution has none.
+    pub voter: Option<&'a CommitteeTracker>,
     attached_change_count: usize,
 }
 
@@ -129,6 +131,7 @@ impl<'a> CitedCommitteesBuilder<'a> {
             slot,
             state,
             tracker: None,
+            voter: None,
             attached_change_count: 0,
         }
     }
@@ -174,16 +177,21 @@ impl<'a> CitedCommitteesBuilder<'a> {
             let is_recorded = has_changes || has_format_3 && !is_current;
             (Signers::Current(seats), is_recorded)
         };
+        let attached_change_count = certificate.key_changes.len();
+        let rewritten = match certificate {
+            Cow::Borrowed(_) => None,
+            Cow::Owned(certificate) => Some(HeaderProof {
+                certificate,
+                ..proof.clone()
+            }),
+        };
+        if let Some(voter) = self.voter {
+            voter.check_cited_signers(rewritten.as_ref().unwrap_or(proof), self.slot.version)?;
+        }
         Ok(CitedProof {
             genesis,
-            attached_change_count: certificate.key_changes.len(),
-            rewritten: match certificate {
-                Cow::Borrowed(_) => None,
-                Cow::Owned(certificate) => Some(HeaderProof {
-                    certificate,
-                    ..proof.clone()
-                }),
-            },
+            attached_change_count,
+            rewritten,
             signers,
             // A certificate of a descendant says nothing about the keys of the blocks before it, which
             // the chain may still have to cite.
@@ -206,7 +214,9 @@ impl<'a> CitedCommitteesBuilder<'a> {
         }
         let (record, approval) = (signed.record.clone(), approval.into_owned());
         approval.verify_votes(genesis, &seats, &record.compute_digest(), BlockVersion::V4)?;
-        Ok(SignedRecord { record, approval })
+        let signed = SignedRecord { record, approval };
+        (self.voter).map_or(Ok(()), |voter| signed.verify(voter))?;
+        Ok(signed)
     }
 
     /// Records the key changes of a proof that has entered the block.

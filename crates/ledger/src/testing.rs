@@ -46,6 +46,8 @@ pub struct TestLedger {
     pub now_ms: u64,
     /// The highest version of the next block of any chain.
     pub block_version: BlockVersion,
+    /// Whether blocks also meet the voting conditions of rule SEAT-8, as those of a correct leader do.
+    pub applies_voting_conditions: bool,
     /// What [`Self::skip_time`] adds to the ledger time of the next seal.
     skipped_time_ms: i64,
 }
@@ -72,6 +74,7 @@ impl TestLedger {
             chains: chains.collect(),
             now_ms: network.genesis.timestamp_ms,
             block_version: BlockVersion::NEWEST,
+            applies_voting_conditions: false,
             skipped_time_ms: 0,
             committees: network.create_tracker(),
             network,
@@ -107,6 +110,7 @@ impl TestLedger {
         let mut builder =
             BlockBuilder::with_version(version, &self.network.genesis, state, entries, context)?;
         builder.use_committees(&self.committees);
+        (builder.cited.voter).take_if(|_| !self.applies_voting_conditions);
         fill(&mut builder)?;
         builder.finish()
     }

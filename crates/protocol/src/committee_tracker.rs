@@ -222,6 +222,33 @@ impl CommitteeTracker {
         history.check_signers(certificate, change_count, proof.get_position(chain))
     }
 
+    /// Checks that 7 seats have signed `digest`, with keys that rules SEAT-4 to SEAT-6 allow at `position`.
+    ///
+    /// It learns nothing. An `approval` certifies no block, so it shows neither that its key change is in
+    /// effect, nor from which height.
+    pub fn verify_approval(
+        &self,
+        approval: &Certificate,
+        digest: &Digest,
+        position: Position,
+    ) -> Result<(), CertificateError> {
+        if approval.has_format_2 {
+            return Err(CertificateError::LegacyCertificate);
+        }
+        let (chain, last_change) = (position.chain, approval.last_change);
+        let seats = self.find_seats(chain, last_change)?;
+        let approval = Certificate {
+            key_changes: Vec::new(),
+            ..approval.clone()
+        };
+        approval.verify_votes(&self.genesis, &seats, digest, position.version)?;
+        let history = self.lock_history(chain)?;
+        match last_change.filter(|id| !history.is_known(*id)) {
+            Some(id) => history.check_candidates(id),
+            None => history.check_signers(&approval, count_changes(last_change), position),
+        }
+    }
+
     fn find_seats(
         &self,
         chain: ChainId,

@@ -10,8 +10,9 @@ use std::{fmt, ops::Range};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    certificate::{Certificate, CertificateError, CertificateVerifier, HeaderProof, Position},
+    certificate::{Certificate, CertificateError, HeaderProof, Position},
     chain::ChainId,
+    committee_tracker::CommitteeTracker,
     digest::Digest,
     genesis::{COMMITTEE_SIZE, Genesis},
     header::{BlockVersion, Header},
@@ -236,14 +237,11 @@ impl RecoveryRecord {
 }
 
 impl SignedRecord {
-    /// Checks that 7 seats have signed the record. `verifier` must know their keys.
-    pub fn verify(&self, verifier: &impl CertificateVerifier) -> Result<(), CertificateError> {
+    /// Checks that 7 seats have signed the record. `committees` must know their keys, and learns nothing,
+    /// because a later record may replace this one.
+    pub fn verify(&self, committees: &CommitteeTracker) -> Result<(), CertificateError> {
         let (digest, position) = (self.record.compute_digest(), self.record.get_position());
-        let approval = Certificate {
-            key_changes: Vec::new(),
-            ..self.approval.clone()
-        };
-        verifier.verify_certificate(&approval, &digest, position)
+        committees.verify_approval(&self.approval, &digest, position)
     }
 }
 

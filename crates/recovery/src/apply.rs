@@ -125,15 +125,6 @@ impl<E: Endpoints> Coordinator<'_, E> {
             }
             _ => chains.clone(),
         };
-        let key_changes = (self.committees.list_changes().into_iter())
-            .map(|known| known.change)
-            .filter(|change| matches!(change.chain, ChainId::Shard(_)))
-            .filter(|change| showing_chains.contains(&change.chain));
-        let mut acceptance = Acceptance {
-            headers: Vec::new(),
-            stopped_records: stopped_records.clone(),
-            key_changes: key_changes.collect(),
-        };
         for _ in 0..self.max_poll_count {
             for head in self.fetch_heads(&chains).await {
                 let (citing_chain, branch) =
@@ -151,7 +142,8 @@ impl<E: Endpoints> Coordinator<'_, E> {
                         })?;
                 }
             }
-            acceptance.headers = self.fetch_heads(&showing_chains).await;
+            let headers = self.fetch_heads(&showing_chains).await;
+            let acceptance = Acceptance::new(self.committees, headers, stopped_records.clone())?;
             chains = acceptance.list_missing_chains(genesis, &summary);
             if chains.is_empty() {
                 return Ok(acceptance);

@@ -3,6 +3,7 @@
 use std::fmt::Display;
 
 use shardnote_protocol::{
+    certificate::CertificateError,
     chain::ChainId,
     genesis::QUORUM_SIZE,
     recovery::{RecordError, Source, UnknownCause},
@@ -37,6 +38,8 @@ pub enum RecoveryError {
     OtherInheritance { applied_chain: ChainId },
     #[error(transparent)]
     Record(#[from] RecordError),
+    #[error(transparent)]
+    Certificate(#[from] CertificateError),
     #[error(
         "a source has a later block at height={height}, above base_height={base_height} or on another branch. Propose again"
     )]

@@ -91,6 +91,33 @@ fn refuses_a_replaced_key_in_the_next_report() {
     report_proofs(&mut ledger, &[proof]).unwrap();
 }
 
+/// Rule SEAT-8: the zone's state has not recorded the change, so only the voters would refuse the report.
+#[test]
+fn a_leader_omits_a_report_that_its_voters_would_refuse() {
+    let mut ledger = create_ledger();
+    ledger.applies_voting_conditions = true;
+    let old_signers = ledger.network.clone();
+    ledger.replace_keys(SHARD_CHAIN, 1);
+    let proof = certify_height(&ledger.network, 20);
+    proof.verify(&ledger.committees, SHARD_CHAIN).unwrap();
+    let result = report_proofs(&mut ledger, &[certify_height(&old_signers, 21)]);
+    assert_breaks_rule(result, "SEAT-5");
+    report_proofs(&mut ledger, &[certify_height(&old_signers, 19)]).unwrap();
+}
+
+/// Rule SEAT-5: a later record may replace this one, and keep blocks that the old key has signed.
+#[test]
+fn the_approval_of_a_record_teaches_a_verifier_nothing() {
+    let mut ledger = create_ledger();
+    let old_proof = certify_height(&ledger.network, 20);
+    ledger.replace_keys(SHARD_CHAIN, 1);
+    let changes = ledger.committees.list_changes();
+    let signed = ledger.create_record(SHARD_CHAIN, 1);
+    signed.verify(&ledger.committees).unwrap();
+    assert_eq!(ledger.committees.list_changes(), changes);
+    old_proof.verify(&ledger.committees, SHARD_CHAIN).unwrap();
+}
+
 /// The holder of the new key adds its signature to a real certificate.
 #[test]
 fn records_no_abandoned_change() {

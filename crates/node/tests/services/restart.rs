@@ -521,24 +521,25 @@ fn a_silent_empty_or_unreadable_gateway_needs_a_decision_and_a_readable_one_supp
         let history = network.open_history(files.clone(), SHARD);
         let mut operators = Operators::new(network);
         let rows = [
-            (None, Silent),
+            (None, vec![Silent]),
             (
                 Some(network.open_history(MemoryFiles::default(), SHARD)),
-                Empty,
+                vec![Empty],
             ),
             (
                 Some(network.open_history(MemoryFiles::default(), ZONE)),
-                Empty,
+                vec![Empty],
             ),
-            (Some(history.clone()), Damaged),
+            // A gateway whose ingest processes are down answers with the same tip.
+            (Some(history.clone()), vec![Silent, Damaged]),
         ];
-        for (gateway, cause) in rows {
+        for (gateway, causes) in rows {
             operators.endpoints.gateways = vec![gateway];
             let proposal = operators.propose_record(SHARD).await.unwrap();
             let result = operators
                 .sign_record(network, &proposal, 0..1, &[LostLog])
                 .await;
-            let sources = vec![(Source::Gateway(0), cause)];
+            let sources = Vec::from_iter(causes.iter().map(|cause| (Source::Gateway(0), *cause)));
             assert_eq!(result, Err(RecoveryError::UnknownSources { sources }));
         }
         files.set_unreadable(false);
@@ -956,6 +957,85 @@ fn a_stopped_chain_recovers_with_replaced_keys() {
             .recover_chain(network, SHARD, &[LostLog])
             .await;
         network.assert_continues_after(&saved, TRANSFER_COUNT).await;
+    });
+}
+
+/// The first record's approval has the new key, and its base precedes blocks that the old key has signed.
+#[test]
+fn a_replaced_record_leaves_no_limit_on_a_replaced_key() {
+    run_standard_network(&ALL_CHAINS, async |network| {
+        // With 7 running nodes, seat 0 signs every certificate.
+        network.stop_seats(SHARD, 1..4).await;
+        network.stop_seats(ZONE, 0..4).await;
+        network.sleep(2000).await;
+        let backup = network.copy_data(SHARD, 0);
+        network.sleep(3000).await;
+        let shield = [network.build_shield(0)];
+        let results = network.submit_transactions(0, PRIMARY, &shield).await;
+        assert_eq!(results, [Ok(())]);
+        network.sleep(3000).await;
+        network.stop_seats(SHARD, 0..1).await;
+        network.stop_seats(SHARD, 4..10).await;
+        let history = network.open_history(network.copy_data(SHARD, 9).history, SHARD);
+        let saved = history.head().unwrap();
+        assert_eq!(saved.shard_status().unwrap().batch_count, 1);
+        network.wipe_seats(SHARD, 0..10).await;
+        network.restore_data(SHARD, 4, backup).await;
+        let peer = select_peers(SHARD, 0..1)[0];
+        network.cluster.replace_key(peer, [1; 32]).await;
+        network.start_seats(SHARD, 0..10).await;
+        network.sleep(5000).await;
+
+        let mut operators = Operators::new(network);
+        let first = operators.propose_record(SHARD).await.unwrap();
+        assert!(first.record.base_height + 1 < saved.height);
+        let result = operators.sign_record(network, &first, 0..7, &UnknownCause::ALL);
+        result.await.unwrap();
+        let result = operators.apply_record(&first).await;
+        let is_waiting = matches!(result, Err(RecoveryError::NotAccepted { .. }));
+        assert!(is_waiting, "{result:?}");
+
+        operators.endpoints.gateways = vec![Some(history)];
+        let second = operators.propose_record(SHARD).await.unwrap();
+        assert_eq!(second.record.base_height, saved.height);
+        let result = operators.sign_record(network, &second, 0..7, &UnknownCause::ALL);
+        result.await.unwrap();
+        network.start_seats(ZONE, 0..4).await;
+        Operators::new(network).apply_record(&second).await.unwrap();
+        network.assert_continues_after(&saved, 1).await;
+    });
+}
+
+/// The root's nodes have a network file without the change, and follow no shard's keys.
+#[test]
+fn the_root_resumes_together_with_a_shard_that_has_replaced_a_key() {
+    run_standard_network(&ALL_CHAINS, async |network| {
+        network.settle_batch(0, 10_000).await;
+        let saved = network.lose_all_logs(ChainId::Root).await;
+        network.stop_seats(SHARD, 0..10).await;
+        network.delete_logs(SHARD, 0..10);
+        let peer = select_peers(SHARD, 0..1)[0];
+        network.cluster.replace_key(peer, [1; 32]).await;
+        network.start_seats(SHARD, 0..10).await;
+        network.sleep(5000).await;
+        let operators = Operators::new(network);
+        let (mut records, mut proposals) = (Vec::new(), Vec::new());
+        for chain in [ChainId::Root, SHARD] {
+            let coordinator = operators.coordinator();
+            let proposal = coordinator.propose_record(chain, records.pop()).await;
+            let proposal = proposal.unwrap();
+            let result = operators.sign_record(network, &proposal, 0..7, &[LostLog]);
+            result.await.unwrap();
+            records.push(operators.collect_approvals(&proposal).await);
+            proposals.push(proposal);
+        }
+        let coordinator = operators.coordinator();
+        coordinator
+            .apply_record(&proposals[0], records)
+            .await
+            .unwrap();
+        operators.apply_record(&proposals[1]).await.unwrap();
+        network.assert_continues_after(&saved, 1).await;
     });
 }
 

@@ -177,6 +177,13 @@ impl History {
         }
     }
 
+    /// Rule SEAT-4: the candidates up to `id` conflict with no fixed change.
+    pub fn check_candidates(&self, id: ChangeId) -> Result<(), CertificateError> {
+        let (first_index, changes) = self.list_candidates(Some(id))?;
+        let changes = Vec::from_iter(changes.into_iter().cloned());
+        self.check_conflict(first_index, &changes, self.count_fixed())
+    }
+
     /// Rules SEAT-5 and SEAT-6 for a `certificate` with the keys after the first `change_count` changes.
     pub fn check_signers(
         &self,

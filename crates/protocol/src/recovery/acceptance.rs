@@ -3,6 +3,8 @@
 //! The record of a zone or a shard needs a final block of the root. So no chain resumes on an acceptance
 //! that the recovery of a zone could undo, and the root resumes first.
 
+use std::collections::BTreeMap;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::{RecordError, RecordSummary, SignedRecord};
@@ -22,7 +24,8 @@ pub struct Acceptance {
     pub headers: Vec<HeaderProof>,
     /// For the root's record, those of the stopped zones and shards, which inherit it.
     pub stopped_records: Vec<SignedRecord>,
-    /// All changes of the shards of stopped zones, by chain. The root's nodes do not follow those.
+    /// By chain, all changes that the certificates and approvals above need. The root's nodes, for
+    /// example, do not follow those of the shards.
     pub key_changes: Vec<KeyChange>,
 }
 
@@ -43,6 +46,34 @@ fn get_previous_record(record: &RecordSummary) -> RecordSummary {
 }
 
 impl Acceptance {
+    /// Attaches the key changes of `headers` and `stopped_records`, which `committees` has verified.
+    pub fn new(
+        committees: &CommitteeTracker,
+        headers: Vec<HeaderProof>,
+        stopped_records: Vec<SignedRecord>,
+    ) -> Result<Self, CertificateError> {
+        let certificates = (headers
+            .iter()
+            .map(|proof| (proof.header.chain, &proof.certificate)))
+        .chain((stopped_records.iter()).map(|signed| (signed.record.chain, &signed.approval)));
+        let mut last_changes = BTreeMap::new();
+        for (chain, certificate) in certificates {
+            if let Some(id) = certificate.last_change {
+                let last_change = last_changes.entry(chain).or_insert(id);
+                *last_change = id.max(*last_change);
+            }
+        }
+        let mut key_changes = Vec::new();
+        for (chain, id) in last_changes {
+            key_changes.extend(committees.list_changes_up_to(chain, 0, id)?);
+        }
+        Ok(Self {
+            headers,
+            stopped_records,
+            key_changes,
+        })
+    }
+
     /// Verifies the key changes, the certificates of the headers and the approvals of the records.
     pub fn verify(&self, committees: &CommitteeTracker) -> Result<(), CertificateError> {
         for changes in (self.key_changes).chunk_by(|first, second| first.chain == second.chain) {
