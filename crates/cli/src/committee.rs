@@ -22,6 +22,7 @@ use shardnote_protocol::{
     signature::{PublicKey, SigningKey},
 };
 
+use crate::approval::confirm_approval;
 use proposal::Proposal;
 
 /// The steps of a key replacement, in order.
@@ -183,6 +184,7 @@ impl Files {
             !proposal.change.is_legacy(),
             "the proposal has a first_view, so an earlier release wrote it; propose the change again"
         );
+        confirm_approval(&describe_terms(&proposal))?;
         proposal.add_approval(&network, key)?;
         write_toml(&self.proposal_file, &proposal)?;
         describe_proposal(&proposal, &network, "Approved")
@@ -208,6 +210,25 @@ impl Files {
     }
 }
 
+/// Returns every field that an approval signs.
+fn describe_terms(proposal: &Proposal) -> String {
+    let (change, peer_address, api_url) =
+        (&proposal.change, &proposal.peer_address, &proposal.api_url);
+    let (chain, member_index, public_key) = (change.chain, change.member_index, change.public_key);
+    let mut text = format!(
+        "seat {member_index} of {chain} goes to {public_key:?}, at {peer_address} and {api_url}."
+    );
+    if let ChangeKind::Current {
+        previous_change_height: Some(height),
+    } = change.kind
+    {
+        text += &format!(
+            "\nThe keys that earlier changes have replaced sign no block above height {height}."
+        );
+    }
+    text
+}
+
 /// `network` must not have the change yet.
 fn describe_proposal(proposal: &Proposal, network: &Network, verb: &str) -> Result<Report> {
     let (change, invalid_indexes) = proposal.verify_approvals(network)?;
@@ -219,7 +240,8 @@ fn describe_proposal(proposal: &Proposal, network: &Network, verb: &str) -> Resu
     let approval_count = proposal.change.approvals.iter().filter(is_valid).count();
     let address_approval_count = change.approvals.len();
     let text = format!(
-        "{verb}: seat {member_index} of {chain} goes to {public_key:?}, at {peer_address} and {api_url}.\nApprovals: {approval_count} of the {QUORUM_SIZE} needed, and {address_approval_count} for these addresses.{}",
+        "{verb}: {}\nApprovals: {approval_count} of the {QUORUM_SIZE} needed, and {address_approval_count} for these addresses.{}",
+        describe_terms(proposal),
         describe_invalid_approvals(&invalid_indexes)
     );
     let json = json!({

@@ -20,15 +20,16 @@ use shardnote_command::{
 };
 use shardnote_protocol::{
     chain::ChainId,
-    configuration::{ApprovedConfiguration, ConfigurationError},
+    configuration::{ApprovedConfiguration, Configuration, MAX_APPROVAL_LIFETIME_MS},
     genesis::QUORUM_SIZE,
     network::Network,
     signature::SigningKey,
 };
 
 use self::changes::{ChangeArguments, describe_changes};
+use crate::{approval::confirm_approval, recovery::format_time};
 
-const MAX_LIFETIME_HOUR_COUNT: u64 = 90 * 24;
+const MAX_LIFETIME_HOUR_COUNT: u64 = MAX_APPROVAL_LIFETIME_MS / 3_600_000;
 
 /// The steps of a change, in order.
 #[derive(Subcommand)]
@@ -44,7 +45,7 @@ pub enum ConfigCommand {
               value_parser = clap::value_parser!(u64).range(1..=MAX_LIFETIME_HOUR_COUNT))]
         lifetime_hour_count: u64,
     },
-    /// Show a proposal, and add the approval of one node of the root to it
+    /// Show a proposal, ask on a terminal, and add the approval of one node of the root to it
     Approve {
         #[command(flatten)]
         files: Files,
@@ -158,6 +159,7 @@ impl Files {
         }
         check_proposal(&proposal, &network)?;
         let seats = network.get_seats(ChainId::Root)?;
+        confirm_approval(&describe_terms(&proposal.configuration, &network))?;
         (proposal.add_approval(network.genesis.id(), &seats, &key))
             .context("this key has no seat in the committee of the root")?;
         write_toml(&self.proposal_file, &proposal)?;
@@ -188,11 +190,7 @@ impl Files {
 fn check_proposal(proposal: &ApprovedConfiguration, network: &Network) -> Result<()> {
     let (genesis, configuration) = (&network.genesis, &proposal.configuration);
     genesis.check_configuration(&genesis.newest_stamp(), configuration)?;
-    let expires_at_ms = configuration.expires_at_ms;
-    ensure!(
-        get_unix_time_ms() < expires_at_ms,
-        ConfigurationError::Expired { expires_at_ms }
-    );
+    configuration.check_expiry(get_unix_time_ms())?;
     // Rule SEAT-2: only the network file knows the keys that key changes have seated.
     let copy = Network::from_toml(&network.to_toml())?;
     copy.genesis.restore_configurations([configuration])?;
@@ -225,6 +223,29 @@ fn describe_invalid_approvals(signer_indexes: &[u8]) -> String {
     }
 }
 
+/// Returns every field that an approval signs.
+fn describe_terms(configuration: &Configuration, network: &Network) -> String {
+    let mut lines = vec![format!(
+        "configuration {} with digest {}, after the one with digest {}.",
+        configuration.number,
+        configuration.compute_digest(),
+        configuration.previous_digest
+    )];
+    let descriptions = describe_changes(configuration, &network.genesis);
+    for (change, description) in configuration.changes.iter().zip(descriptions) {
+        lines.push(description);
+        lines.extend(change.nodes().iter().map(|node| {
+            let (key, address, url) = (node.public_key, &node.peer_address, &node.api_url);
+            format!("  Node {key:?} at {address:?} and {url:?}")
+        }));
+    }
+    let expiry = format_time(configuration.expires_at_ms);
+    lines.push(format!(
+        "The approvals cannot be withdrawn, and expire at {expiry}."
+    ));
+    lines.join("\n")
+}
+
 fn describe_proposal(
     proposal: &ApprovedConfiguration,
     network: &Network,
@@ -236,8 +257,8 @@ fn describe_proposal(
     let (number, digest) = (configuration.number, configuration.compute_digest());
     let changes = describe_changes(configuration, &network.genesis);
     let text = format!(
-        "{verb}: configuration {number} with digest {digest}.\n{}\nApprovals: {approval_count} of the {QUORUM_SIZE} needed.{}",
-        changes.join("\n"),
+        "{verb}: {}\nApprovals: {approval_count} of the {QUORUM_SIZE} needed.{}",
+        describe_terms(configuration, network),
         describe_invalid_approvals(&invalid_indexes)
     );
     let json = json!({

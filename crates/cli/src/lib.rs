@@ -1,5 +1,6 @@
 //! The commands of the `shardnote` binary.
 
+mod approval;
 mod audit;
 mod backup;
 pub mod ceremony;

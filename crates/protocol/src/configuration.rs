@@ -30,6 +30,8 @@ pub const MAX_CONFIGURATION_SIZE: usize = 48 << 10;
 pub const MAX_CONFIGURATION_COUNT: u64 = 1024;
 /// A zone or the root gains no child beyond this count. Its nodes reserve the connections at their start.
 pub const MAX_GROWN_CHILD_COUNT: usize = 16;
+/// Rule CONFIG-1. An approval cannot be withdrawn, so it must expire within 90 days.
+pub const MAX_APPROVAL_LIFETIME_MS: u64 = 90 * 24 * 3_600_000;
 /// The weight of a shard for which no configuration has set one.
 pub const DEFAULT_SHARD_WEIGHT: u16 = 100;
 
@@ -87,6 +89,8 @@ pub enum ConfigurationError {
     NotNext { number: u64, previous_number: u64 },
     #[error("CONFIG-1: the approvals have expired at expires_at_ms={expires_at_ms}")]
     Expired { expires_at_ms: u64 },
+    #[error("CONFIG-1: expires_at_ms={expires_at_ms} is more than 90 days after now_ms={now_ms}")]
+    DistantExpiry { expires_at_ms: u64, now_ms: u64 },
     #[error("CONFIG-1: the root's current keys have not approved the configuration: {cause}")]
     Unapproved { cause: Box<CertificateError> },
     #[error("CONFIG-2: the configuration has no change")]
@@ -119,18 +123,38 @@ pub enum ConfigurationError {
     NoOpenShard,
 }
 
+impl Change {
+    /// The nodes of the chain that the change adds.
+    pub fn nodes(&self) -> &[NodeEndpoint] {
+        match self {
+            Self::AddZone { nodes } | Self::AddShard { nodes, .. } => nodes,
+            Self::SetWeight { .. } => &[],
+        }
+    }
+}
+
 impl Configuration {
     /// Returns the digest that stamps and approvals name.
     pub fn compute_digest(&self) -> Digest {
         Digest::from_value("shardnote 4 configuration", self)
     }
 
+    /// Rule CONFIG-1: the expiry is after `now_ms`, by at most [`MAX_APPROVAL_LIFETIME_MS`].
+    pub fn check_expiry(&self, now_ms: u64) -> Result<(), ConfigurationError> {
+        let expires_at_ms = self.expires_at_ms;
+        match expires_at_ms.saturating_sub(now_ms) {
+            0 => Err(ConfigurationError::Expired { expires_at_ms }),
+            1..=MAX_APPROVAL_LIFETIME_MS => Ok(()),
+            _ => Err(ConfigurationError::DistantExpiry {
+                expires_at_ms,
+                now_ms,
+            }),
+        }
+    }
+
     /// Returns the nodes of the new chains.
     pub fn list_nodes(&self) -> impl Iterator<Item = &NodeEndpoint> {
-        self.changes.iter().flat_map(|change| match change {
-            Change::AddZone { nodes } | Change::AddShard { nodes, .. } => nodes.as_slice(),
-            Change::SetWeight { .. } => &[],
-        })
+        self.changes.iter().flat_map(Change::nodes)
     }
 
     /// Returns the number of new zones.
@@ -178,17 +202,14 @@ impl ApprovedConfiguration {
             .is_some_and(|key| key.verify(&namespace, &message.0, signature))
     }
 
-    /// Rule CONFIG-1: 7 of the root's `seats` have approved, and that has not expired at `timestamp_ms`.
+    /// Rule CONFIG-1: 7 of the root's `seats` have approved, with an expiry that is valid at `timestamp_ms`.
     pub fn verify_approvals(
         &self,
         network_id: &NetworkId,
         seats: &Seats,
         timestamp_ms: u64,
     ) -> Result<(), ConfigurationError> {
-        let expires_at_ms = self.configuration.expires_at_ms;
-        if timestamp_ms >= expires_at_ms {
-            return Err(ConfigurationError::Expired { expires_at_ms });
-        }
+        self.configuration.check_expiry(timestamp_ms)?;
         let (namespace, message) = self.encode_approval(network_id);
         verify_quorum(&seats.members, &namespace, &message.0, &self.approvals).map_err(|cause| {
             let cause = Box::new(cause);

@@ -2,15 +2,19 @@
 
 use std::{
     fs,
+    io::Write,
+    path::Path,
     sync::atomic::{AtomicBool, Ordering},
     thread,
 };
 
+use nix::pty::openpty;
 use serde_json::{Value, json};
+use shardnote_command::files::{read_toml, write_toml};
 use shardnote_devnet::reserve_free_ports;
-use shardnote_protocol::amount::Amount;
+use shardnote_protocol::{amount::Amount, configuration::ApprovedConfiguration};
 
-use crate::support::{TestDevnet, assert_error};
+use crate::support::{TestDevnet, assert_error, build_command};
 
 /// Ends the payments of [`pay_repeatedly`], also in a panic.
 struct StopGuard<'a>(&'a AtomicBool);
@@ -58,6 +62,43 @@ fn pay_repeatedly(devnet: &TestDevnet, payer: &str, payee: &str, work: impl FnOn
     })
 }
 
+/// Rule CONFIG-1: `approve_command` refuses a distant expiry, and on a terminal signs only what it has shown.
+fn check_approval_terms(root: &Path, approve_command: &str) {
+    let path = root.join("proposal.toml");
+    let original: ApprovedConfiguration = read_toml(&path).unwrap();
+    let mut distant = original.clone();
+    distant.configuration.expires_at_ms += 84 * 86_400_000;
+    write_toml(&path, &distant).unwrap();
+    assert_error(root, approve_command, "more than 90 days");
+    write_toml(&path, &original).unwrap();
+
+    for (answer, approval_count) in [("n\n", 0), ("y\n", 1)] {
+        let terminal = openpty(None, None).unwrap();
+        let mut keyboard = fs::File::from(terminal.master);
+        keyboard.write_all(answer.as_bytes()).unwrap();
+        let mut command = build_command(root, approve_command);
+        let output = command.stdin(terminal.slave).output().unwrap();
+        assert_eq!(output.status.success(), approval_count == 1);
+        let proposal: ApprovedConfiguration = read_toml(&path).unwrap();
+        assert_eq!(proposal.approvals.len(), approval_count);
+        let (text, configuration) = (
+            String::from_utf8(output.stderr).unwrap(),
+            proposal.configuration,
+        );
+        let expiry = jiff::Timestamp::from_millisecond(configuration.expires_at_ms as i64).unwrap();
+        let mut fields = vec![
+            expiry.to_string(),
+            configuration.previous_digest.to_string(),
+        ];
+        for node in configuration.list_nodes() {
+            fields.extend([format!("{:?}", node.public_key), node.api_url.clone()]);
+        }
+        for field in fields {
+            assert!(text.contains(&field), "field={field} text={text}");
+        }
+    }
+}
+
 /// Records a configuration that closes shards 0 and 1, and adds shard 3, whose nodes never start.
 fn record_pending_shard(devnet: &TestDevnet) {
     let root = devnet.root.path();
@@ -90,6 +131,7 @@ fn record_pending_shard(devnet: &TestDevnet) {
     );
     let approve = |name| format!("config approve {files} --key-file net/processes/{name}/node.key");
     assert_error(root, &approve("zone-0-0".to_owned()), "no seat");
+    check_approval_terms(root, &approve("root-0".to_owned()));
     for index in 0..7 {
         assert_error(root, &format!("config submit {files}"), "of the 7 needed");
         devnet.run(&approve(format!("root-{index}")));

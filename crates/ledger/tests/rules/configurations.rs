@@ -231,6 +231,7 @@ fn the_root_refuses_an_invalid_configuration() {
 
 #[test]
 fn approvals_need_seven_current_keys_and_expire() {
+    use shardnote_protocol::configuration::MAX_APPROVAL_LIFETIME_MS;
     let mut ledger = create_ledger();
     let approved = ledger.network.propose_growth(&[0]);
     let network_id = *ledger.network.genesis.id();
@@ -244,16 +245,23 @@ fn approvals_need_seven_current_keys_and_expire() {
         approved.verify_approvals(&network_id, &seats, expires_at_ms),
         "CONFIG-1",
     );
+    let earliest_ms = expires_at_ms - MAX_APPROVAL_LIFETIME_MS;
+    let verify_at = |time_ms| approved.verify_approvals(&network_id, &seats, time_ms);
+    assert_eq!(verify_at(earliest_ms), Ok(()));
+    assert_breaks_rule(verify_at(earliest_ms - 1), "CONFIG-1");
     let (mut incomplete, mut edited) = (approved.clone(), approved.clone());
     incomplete.approvals.pop();
     edited.configuration.expires_at_ms += 1;
     for invalid in [incomplete, edited] {
-        assert_breaks_rule(invalid.verify_approvals(&network_id, &seats, 0), "CONFIG-1");
+        assert_breaks_rule(
+            invalid.verify_approvals(&network_id, &seats, earliest_ms + 1),
+            "CONFIG-1",
+        );
     }
     ledger.replace_keys(ChainId::Root, 1);
     let seats = ledger.committees.get_newest_seats(ChainId::Root).unwrap();
     assert_breaks_rule(
-        approved.verify_approvals(&network_id, &seats, 0),
+        approved.verify_approvals(&network_id, &seats, earliest_ms + 1),
         "CONFIG-1",
     );
 }

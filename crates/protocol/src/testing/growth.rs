@@ -30,7 +30,8 @@ impl TestNetwork {
         self.approve_changes(changes)
     }
 
-    /// Returns the next configuration with `changes`, approved by a quorum of the root for ever.
+    /// Returns the next configuration with `changes`, approved by a quorum of the root until 30 days
+    /// after the genesis.
     pub fn approve_changes(&self, changes: Vec<Change>) -> ApprovedConfiguration {
         let previous = self.genesis.newest_stamp();
         let mut approved = ApprovedConfiguration {
@@ -38,7 +39,7 @@ impl TestNetwork {
             configuration: Configuration {
                 number: previous.number + 1,
                 previous_digest: previous.digest,
-                expires_at_ms: i64::MAX as u64,
+                expires_at_ms: self.genesis.timestamp_ms + 30 * 86_400_000,
                 changes,
             },
         };
