@@ -7,7 +7,7 @@ use clap::Args;
 use serde_json::json;
 use shardnote_command::{files::read_toml, output::Report};
 use shardnote_gateway::GatewayConfig;
-use shardnote_node::NodeConfig;
+use shardnote_node::{NodeConfig, NodeError};
 
 /// The arguments that nodes and gateways share.
 #[derive(Args)]
@@ -28,7 +28,7 @@ struct ServerArguments {
 pub struct NodeCommand {
     #[command(flatten)]
     server: ServerArguments,
-    /// Declare that the key has never voted, and exit. Do this once for a new network
+    /// Declare that the key has never voted unless its chain has a block, and exit. Do this once for a new chain
     #[arg(long = "initialize")]
     initializes: bool,
 }
@@ -55,13 +55,22 @@ impl NodeCommand {
         self.server.detach_if_requested()?;
         let mut config = NodeConfig::load(&self.server.config_file)?;
         config.ca_certificate_file = config.ca_certificate_file.or(self.server.ca_certificate);
-        if self.initializes {
-            shardnote_node::load_checkpoint(&config)?;
-            shardnote_node::initialize(&config)?;
-        } else {
+        if !self.initializes {
             shardnote_node::run(config)?;
+            return Ok(Report::new(json!({}), ""));
         }
-        Ok(Report::new(json!({}), ""))
+        let result = shardnote_node::check_network_for_blocks(&config)
+            .and_then(|()| shardnote_node::load_checkpoint(&config))
+            .and_then(|()| shardnote_node::initialize(&config));
+        match result {
+            Ok(()) => Ok(Report::new(json!({ "is_initialized": true }), "")),
+            // The eighth operator of a new chain may be late, and needs no other step.
+            Err(cause @ NodeError::ChainHasBlocks { .. }) => Ok(Report::new(
+                json!({ "is_initialized": false }),
+                cause.to_string(),
+            )),
+            Err(error) => Err(error.into()),
+        }
     }
 }
 

@@ -30,6 +30,10 @@ pub enum NodeError {
     )]
     AlreadyInitialized { path: PathBuf },
     #[error(
+        "LOG-8: holder={holder} shows that chain={chain} has blocks, so the key may have voted, and was not initialized. Start the node: it votes once 7 other nodes have continued the chain"
+    )]
+    ChainHasBlocks { chain: ChainId, holder: String },
+    #[error(
         "path={path:?} exists and may hold later blocks than the backup; start the node instead, or move its data directory aside"
     )]
     DataExists { path: PathBuf },
@@ -67,7 +71,7 @@ impl NodeError {
                 | StoreError::UnsupportedVersion { .. },
             ) => false,
             Self::Store(_)
-            | Self::Log(LogError::Io(_))
+            | Self::Log(LogError::Io(_) | LogError::Journal(_))
             | Self::StateReset
             | Self::AbandonedBranch { .. }
             | Self::TaskStopped { .. }
@@ -88,6 +92,8 @@ impl NodeError {
 pub enum LogError {
     #[error("cannot access the log beside the key: {0}")]
     Io(Arc<io::Error>),
+    #[error("REPORT-5: cannot write the journal of batches beside the key: {0}")]
+    Journal(Arc<io::Error>),
     #[error(
         "the log has format_version={format_version}, not supported_version={supported_version}"
     )]

@@ -4,12 +4,15 @@
 //! memory and starts again from disk.
 
 mod damaged_store;
+mod initialization;
+
+pub use initialization::{check_network_for_blocks, initialize};
 
 use crate::{
     FinalizedChain, LogError, NodeConfig, NodeError, NodeInputs, RootArchive,
     clock::{SteadyClock, SteadyContext, SystemClocks},
-    legacy::vote_files::{ReadErrorPolicy, get_mark_path, migrate_votes},
-    log::{Bounds, JournalFiles, KeyLogFiles, Log, derive_checksum_key, list_log_paths},
+    legacy::vote_files::{ReadErrorPolicy, migrate_votes},
+    log::{KeyLogFiles, list_log_paths},
     membership::Membership,
     server::serve_api,
     start_node, start_services,
@@ -54,30 +57,6 @@ const BATCH_EXTENSION: &str = "batches";
 const MEMORY_DIRECTORY: &str = "/dev/shm";
 /// The node stops signing below this much free space, before any write fails.
 const MIN_FREE_BYTES: u64 = 32 << 20;
-
-/// Declares that the node's key has never voted, so that it can vote from the first block.
-///
-/// Call it once for each node of a new network. A node that was not initialized assumes that it has
-/// lost its disk, and waits for the other nodes to make progress first.
-pub fn initialize(config: &NodeConfig) -> Result<(), NodeError> {
-    let membership = config.load_membership(&config.load_network()?)?;
-    let _lock = lock_key(&config.key_file)?;
-    let paths = list_log_paths(&config.key_file).into_iter();
-    for path in paths.chain([get_mark_path(&config.key_file)]) {
-        // A start without a log leaves empty files until the node rejoins.
-        match fs::metadata(&path) {
-            Ok(metadata) if metadata.len() > 0 => {
-                return Err(NodeError::AlreadyInitialized { path });
-            }
-            Err(cause) if cause.kind() != io::ErrorKind::NotFound => {
-                return Err(NodeError::File { path, cause });
-            }
-            _ => {}
-        }
-    }
-    let log = Log::open(open_log_files(config)?, derive_checksum_key(&membership))?;
-    Ok(log.replace_votes(Bounds::new(0).into(), JournalFiles::new())?)
-}
 
 /// Locks `key_file` until the result is dropped. A killed process may hold the lock a little longer.
 pub(crate) fn lock_key(key_file: &Path) -> Result<File, NodeError> {

@@ -6,6 +6,7 @@ mod production;
 use std::{fs, os::unix::fs::PermissionsExt, path::Path};
 
 use shardnote_command::files::read_network;
+use shardnote_devnet::reserve_free_ports;
 use tempfile::TempDir;
 
 use crate::{
@@ -43,6 +44,18 @@ fn prepare_network(get_seat: impl Fn(usize) -> [usize; 3]) -> TempDir {
     );
     fs::write(directory.join("topology.toml"), topology).unwrap();
     root
+}
+
+/// Initializes the node in `directory` with a copy of `network_file`, in which no server is on another host.
+fn initialize_node(directory: &Path, network_file: &Path) {
+    let reservations = reserve_free_ports(1).unwrap();
+    let url = format!("http://127.0.0.1:{}", reservations[0].port);
+    let mut network = read_network(network_file).unwrap();
+    (network.gateways, network.operators) = Default::default();
+    (network.nodes.iter_mut()).for_each(|node| node.api_url.clone_from(&url));
+    fs::write(directory.join("network.toml"), network.to_toml()).unwrap();
+    let result = run_command(directory, "node --config node.toml --initialize", true);
+    assert_eq!(result["is_initialized"], true);
 }
 
 fn edit_file(path: &Path, old_text: &str, new_text: &str) {
@@ -88,15 +101,9 @@ fn assembles_a_network_in_which_a_node_initializes() {
             .iter()
             .any(|node| node.peer_address == "node.example:7100")
     );
-    fs::copy(
-        directory.join("net/network.toml"),
-        directory.join("shard-0-3/network.toml"),
-    )
-    .unwrap();
-    run_command(
-        directory,
-        "node --config shard-0-3/node.toml --initialize",
-        true,
+    initialize_node(
+        &directory.join("shard-0-3"),
+        &directory.join("net/network.toml"),
     );
 
     fleet::check_generated_files(directory);

@@ -340,19 +340,39 @@ fn check_replaced_history(devnet: &Devnet, runtime: &Runtime) {
             .any(|text| summary.starts_with(text)),
         "{status}"
     );
+    let initialize_key = |node: &Process| {
+        let directory = node.get_directory(devnet.directory());
+        let result = run_command(&directory, "node --config config.toml --initialize", true);
+        let has_log = fs::exists(directory.join("node.key.0.wal")).unwrap();
+        assert_eq!(result["is_initialized"], has_log);
+        has_log
+    };
+    let wipe_data = |node: &Process| {
+        fs::remove_dir_all(node.get_data_directory(devnet.directory())).unwrap();
+    };
+    for node in &nodes {
+        for name in ["node.key.0.wal", "node.key.1.wal"] {
+            fs::remove_file(node.get_directory(devnet.directory()).join(name)).unwrap();
+        }
+    }
+    // Rule LOG-8: only the other servers show that the chain has blocks.
+    wipe_data(nodes[0]);
+    assert!(!initialize_key(nodes[0]));
     let other_gateways = ["gateway-1", "gateway-3"].map(|name| devnet.find_process(name).unwrap());
     let zone_nodes = devnet.list_nodes("zone-0".parse().unwrap());
     devnet
         .kill_processes(zone_nodes.chain(other_gateways))
         .unwrap();
     devnet.signal_process(running, Signal::SIGSTOP).unwrap();
-    for node in &nodes {
-        let directory = node.get_directory(devnet.directory());
-        fs::remove_dir_all(node.get_data_directory(devnet.directory())).unwrap();
-        for name in ["node.key.0.wal", "node.key.1.wal"] {
-            fs::remove_file(directory.join(name)).unwrap();
+    // Now only the data directory shows it.
+    assert!(!initialize_key(nodes[1]));
+    nodes[1..].iter().for_each(|node| wipe_data(node));
+    std::thread::scope(|scope| {
+        for node in &nodes {
+            scope.spawn(|| assert!(initialize_key(node)));
         }
-        run_command(&directory, "node --config config.toml --initialize", true);
+    });
+    for node in &nodes {
         devnet.start_process(node).unwrap();
     }
     for node in &nodes {

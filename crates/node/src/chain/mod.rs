@@ -88,6 +88,12 @@ struct Shared {
     failure: Arc<Failure>,
 }
 
+/// Returns 0 for a `store` without a head.
+pub(crate) fn read_head_height(store: &dyn Store) -> Result<u64, StoreError> {
+    let record = read_metadata::<HeadRecord>(store, HEAD_KEY)?;
+    Ok(record.map_or(0, |record| record.state.header.height))
+}
+
 /// Makes `record` the head of a new `store`, whose state table must hold exactly its entries.
 pub(crate) fn write_restored_head(
     genesis: &Genesis,

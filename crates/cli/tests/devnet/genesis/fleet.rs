@@ -43,18 +43,13 @@ pub fn check_generated_files(directory: &Path) {
         ],
         ["0.0.0.0:7000", "0.0.0.0:7001"]
     );
-    for file in ["root-0/node.key", "fleet/network.toml"].map(Path::new) {
-        fs::copy(
-            directory.join(file),
-            host_directory.join(name).join(file.file_name().unwrap()),
-        )
-        .unwrap();
-    }
-    run_command(
-        &host_directory,
-        &format!("node --config {name}/node.toml --initialize"),
-        true,
-    );
+    let node_directory = host_directory.join(name);
+    fs::copy(
+        directory.join("root-0/node.key"),
+        node_directory.join("node.key"),
+    )
+    .unwrap();
+    super::initialize_node(&node_directory, &fleet.join("network.toml"));
     let unit =
         fs::read_to_string(host_directory.join(format!("shardnote-{name}.service"))).unwrap();
     assert!(
