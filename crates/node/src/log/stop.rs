@@ -78,6 +78,7 @@ impl Log {
 
     /// Durably records a vote for the block of `record`. Returns false unless that is the signed one.
     pub fn vote_for_record(&self, record: &RecoveryRecord) -> Result<bool, LogError> {
+        let _guard = self.promise_lock.lock();
         match &mut self.state.lock().contents.votes.bounds.integrity {
             Integrity::Stopped(promise) if promise.record_digest == record.compute_digest() => {
                 promise.voted_record = Some((record.base_view(), record.first_view()));
@@ -87,10 +88,11 @@ impl Log {
         self.sync_changes().map(|()| true)
     }
 
-    /// Ends `promise`, once the synced store has passed its first view, unless a later one has replaced it.
+    /// Ends `promise`, once the synced store shows that the chain has continued, unless it has changed.
     ///
     /// If the chain `has_record`, the node gives up all earlier votes, and starts as if it had last voted
-    /// for that block. Otherwise another record has continued the chain, and the log counts as lost.
+    /// for that block. Otherwise another record or the other nodes have continued the chain, and the log
+    /// counts as lost.
     pub fn end_promise(&self, promise: RecordPromise, has_record: bool) -> Result<(), LogError> {
         let _guard = self.promise_lock.lock();
         if self.record_promise() != Some(promise) {

@@ -24,7 +24,7 @@ pub(crate) enum Integrity {
     Intact,
     /// Rule LOG-6.
     Lost,
-    /// Rule RESTART-1: the node signs nothing until the chain has passed the record's first view.
+    /// Rule RESTART-1: the node signs nothing until the chain has continued, with or without the record.
     Stopped(RecordPromise),
 }
 

@@ -215,6 +215,9 @@ impl<E: Runtime> Recovery<E> {
 
     /// Returns true, after a pause, while the node waits for the block of a record that it has signed. Once
     /// the chain has passed the record's first view, the node's log is either intact or lost.
+    ///
+    /// The log also counts as lost once 7 other nodes have continued the chain without a record. Their
+    /// votes keep the record from getting its signatures.
     pub(super) async fn is_stopped_by_record(&self) -> Result<bool, NodeError> {
         let Some(promise) = self.replica.log.record_promise() else {
             return Ok(false);
@@ -223,7 +226,10 @@ impl<E: Runtime> Recovery<E> {
             self.replica.chain.head().state.header.clone(),
             promise.first_view,
         );
-        if header.context.view < first_view {
+        let has_resumed = promise.voted_record.is_none()
+            && (self.replica.log.start_bound())
+                .is_some_and(|bound| header.context.view > bound.view);
+        if header.context.view < first_view && !has_resumed {
             if self.replica.chain.phase() != Phase::Rejoining {
                 self.replica.chain.set_phase(Phase::Rejoining);
             }
@@ -236,7 +242,7 @@ impl<E: Runtime> Recovery<E> {
         tracing::warn!(
             first_view,
             has_record,
-            "RESTART-1: a record has voided the earlier votes"
+            "RESTART-1: the chain has continued, which ends the stop"
         );
         let log = self.replica.log.clone();
         run_blocking(&self.context, move || log.end_promise(promise, has_record)).await?;

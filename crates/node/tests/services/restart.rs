@@ -1082,6 +1082,58 @@ fn intact_votes_above_every_copy_block_a_record_and_a_running_chain_needs_none()
     });
 }
 
+/// The chain has stopped only because 3 nodes are down beside one without a log.
+#[test]
+fn signers_vote_again_after_the_chain_has_resumed_without_their_record() {
+    run_standard_network(&ALL_CHAINS, async |network| {
+        let saved = network.save_transfer(0).await;
+        network.crash_seats(SHARD, 7..10).await;
+        network.crash_seats(SHARD, 0..1).await;
+        network.delete_logs(SHARD, 0..1);
+        network.start_seats(SHARD, 0..1).await;
+        network.assert_stopped(SHARD).await;
+        let operators = Operators::new(network);
+        let proposal = operators.propose_record(SHARD).await.unwrap();
+        let result = operators.sign_record(network, &proposal, 0..3, &[LostLog, Silent]);
+        result.await.unwrap();
+        network.start_seats(SHARD, 7..10).await;
+        network.assert_continues_after(&saved, 1).await;
+        network.crash_seats(SHARD, 7..10).await;
+        network.assert_continues_after(&saved, 2).await;
+    });
+}
+
+/// The shard's stop leaves its zone idle, with over two rotations of views between its heartbeats. Each
+/// delay gives the views of those heartbeats another remainder by 3.
+#[test]
+fn an_idle_zone_accepts_a_record_with_its_next_heartbeat() {
+    for delay_ms in [0, 170, 340] {
+        run_standard_network(&ALL_CHAINS, async |network| {
+            for _ in 0..3 {
+                network.sleep(delay_ms).await;
+                network.lose_all_logs(SHARD).await;
+                let operators = Operators::new(network);
+                let proposal = operators.propose_record(SHARD).await.unwrap();
+                let result = operators.sign_record(network, &proposal, 0..10, &[LostLog]);
+                result.await.unwrap();
+                network.sleep(5000).await;
+                let height = network.get_header(ZONE).height;
+                let signed = operators.collect_approvals(&proposal).await;
+                for index in 0..10 {
+                    let request = RecoveryRequest::AcceptRecord(Box::new(signed.clone()));
+                    let result = operators.endpoints.call_node(ZONE, index, request).await;
+                    assert!(matches!(result, Ok(RecoveryResponse::Done)), "{result:?}");
+                }
+                let has_block = |network: &Network| network.get_header(ZONE).height > height;
+                network.wait_until(10_000, has_block).await;
+                let branch = network.get_header(ZONE).get_cited_branch(SHARD);
+                assert_eq!(branch.accepted_record, Some(proposal.record.summarize()));
+                operators.apply_record(&proposal).await.unwrap();
+            }
+        });
+    }
+}
+
 /// The 6 other nodes never restart, and are still in consensus when they sign.
 #[test]
 fn nodes_that_still_vote_stop_when_they_sign() {
