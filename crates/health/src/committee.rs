@@ -51,6 +51,8 @@ pub struct MemberHealth {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct CommitteeHealth {
     pub condition: ChainCondition,
+    /// The newest block that is certified, or that a correct node has reached.
+    pub tip: Tip,
     pub voting_count: usize,
     pub ready_count: usize,
     /// More nodes refuse payments than can be faulty.
@@ -143,6 +145,7 @@ pub fn assess_committee(
     };
     CommitteeHealth {
         condition,
+        tip,
         voting_count: voters.len(),
         ready_count: ready_voters.len(),
         is_refusing,

@@ -6,6 +6,7 @@
 mod audit;
 mod committee;
 mod gateway;
+mod maintenance;
 mod network;
 mod node;
 mod observation;
@@ -22,6 +23,7 @@ use serde::Serialize;
 pub use audit::{AuditHealth, add_audit_problems, assess_audit};
 pub use committee::{ChainCondition, CommitteeHealth, MemberHealth, NodeState, assess_committee};
 pub use gateway::{FollowedChain, GatewayObservation, assess_gateway};
+pub use maintenance::StopCheck;
 pub use network::assess_network;
 pub use node::{NodeHealth, NodeObservation, NodePhase, assess_node};
 pub use observation::{LedgerObservation, NetworkObservation, ShardObservation};

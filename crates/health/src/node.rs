@@ -85,6 +85,16 @@ impl NodeHealth {
         (self.health).add_problem(Critical, "key_change", detail);
     }
 
+    /// Records that a write to the journal of batches has not ended after `duration_ms`. The node still votes
+    /// to notarize, so its peers count it.
+    pub fn add_journal_stall(&mut self, duration_ms: u64) {
+        let detail = format!(
+            "the node finalizes no batch: a write to its journal has not ended after {}",
+            format_duration(duration_ms)
+        );
+        (self.health).add_problem(Critical, "journal_stalled", detail);
+    }
+
     /// Records that the node has not served a block that it claims to hold.
     pub fn add_history_failure(&mut self, detail: String) {
         (self.health).add_problem(Incomplete, "history_incomplete", detail);

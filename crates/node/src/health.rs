@@ -1,7 +1,7 @@
 //! Collects what `shardnote_health` needs to assess this node.
 
 use crate::{
-    FinalizedChain, Phase, ServiceInputs,
+    BatchStore, FinalizedChain, Phase, ServiceInputs,
     peers::{PeerReport, PeerTable},
     runtime::Runtime,
     timing::Timing,
@@ -16,6 +16,7 @@ use std::{sync::Arc, time::SystemTime};
 
 pub(crate) struct HealthMonitor {
     chain: FinalizedChain,
+    batches: Arc<BatchStore>,
     peers: Arc<PeerTable>,
     timing: Timing,
     epoch_ms: u64,
@@ -28,6 +29,7 @@ impl HealthMonitor {
         let epoch_ms = inputs.genesis.timing.epoch_ms;
         Self {
             chain: inputs.chain.clone(),
+            batches: inputs.batches.clone(),
             peers: inputs.peers.clone(),
             timing: inputs.timing.clone(),
             epoch_ms,
@@ -102,6 +104,11 @@ impl HealthMonitor {
         });
         if let Some(cause) = &self.chain.lock_participation().key_obstacle {
             report.add_key_obstacle(cause);
+        }
+        let sync_time =
+            (self.batches.sync_start_time()).and_then(|time| now.duration_since(time).ok());
+        if let Some(duration) = sync_time.filter(|duration| *duration > timeouts.peer_silence) {
+            report.add_journal_stall(duration.as_millis() as u64);
         }
         report
     }

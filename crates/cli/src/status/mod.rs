@@ -21,8 +21,8 @@ use shardnote_command::{
 };
 use shardnote_health::{
     AuditHealth, CommitteeHealth, Health, LedgerObservation, MemberHealth, NetworkObservation,
-    NodeHealth, ObservationTime, Problem, ProgressWatch, Summary, Tip, add_audit_problems,
-    assess_committee, assess_network, summarize_network,
+    NodeHealth, ObservationTime, Problem, ProgressWatch, StopCheck, Summary, Tip,
+    add_audit_problems, assess_committee, assess_network, summarize_network,
 };
 use shardnote_protocol::{
     chain::{ChainId, NetworkId},
@@ -378,10 +378,7 @@ async fn ask_committee(
     // Ages exclude the timeout of a silent node.
     let time = get_time(network);
     let endpoints = network.list_endpoints(chain);
-    let requests = (endpoints.iter().zip(0..)).map(|(endpoint, index)| {
-        fetch_node_health(network, &endpoint.api_url, options, chain, index)
-    });
-    let mut answers = join_all(requests).await;
+    let mut answers = fetch_reports(network, options, chain).await;
     if samples_histories {
         sample_histories(network, options, chain, &mut answers).await;
     }
@@ -404,6 +401,37 @@ async fn ask_committee(
         });
     let rows = rows.collect();
     (committee, rows)
+}
+
+/// Returns the answers of the nodes of `chain`, by signer index.
+async fn fetch_reports(
+    network: &Network,
+    options: &ClientOptions,
+    chain: ChainId,
+) -> Vec<Result<NodeHealth, ApiError>> {
+    let requests = (network.list_endpoints(chain).into_iter().zip(0..)).map(|(endpoint, index)| {
+        fetch_node_health(network, &endpoint.api_url, options, chain, index)
+    });
+    join_all(requests).await
+}
+
+/// Tells whether 7 nodes of `chain` besides the one at `signer_index` keep voting from now on.
+async fn observe_quorum(
+    network: &Network,
+    options: &ClientOptions,
+    chain: ChainId,
+    signer_index: usize,
+) -> bool {
+    let mut check = StopCheck::new(signer_index);
+    loop {
+        let time = get_time(network);
+        let answers = fetch_reports(network, options, chain).await;
+        let reports = Vec::from_iter(answers.into_iter().map(Result::ok));
+        if let Some(is_safe) = check.observe_reports(time, &reports) {
+            return is_safe;
+        }
+        tokio::time::sleep(Duration::from_millis(time.epoch_ms)).await;
+    }
 }
 
 /// Adds a problem to each of `answers` whose node claims the whole history and fails to serve it.
@@ -451,8 +479,11 @@ async fn check_node(
     };
     let (chain, index) = (network.genesis.list_chains().find_map(find_seat))
         .with_context(|| format!("no node has the name or the API address node={name:?}"))?;
-    let (committee, nodes) = ask_committee(network, options, chain, None, is_wipe).await;
-    let member = committee.members[index];
+    let has_quorum = observe_quorum(network, options, chain, index).await;
+    let (_, mut nodes) = ask_committee(network, options, chain, None, is_wipe).await;
+    let member = &mut nodes[index].member;
+    member.is_safe_to_stop &= has_quorum;
+    member.is_safe_to_wipe &= has_quorum;
     let (is_safe, action, condition) = match is_wipe {
         true => (
             member.is_safe_to_wipe,

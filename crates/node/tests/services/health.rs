@@ -2,13 +2,15 @@
 
 use crate::{
     clocks::reboot_with_error,
-    network::{Network, SHARD, get_shard_peer, run_standard_network},
+    network::{Network, SHARD, ZONE, get_shard_peer, run_standard_network},
 };
 use commonware_runtime::Clock;
 use commonware_utils::SystemTimeExt;
 use shardnote_api::health::HealthSource;
-use shardnote_health::{Health, NodeHealth, NodePhase, ObservationTime, assess_committee};
-use shardnote_node::testing::list_peers;
+use shardnote_health::{
+    Health, NodeHealth, NodePhase, ObservationTime, StopCheck, assess_committee,
+};
+use shardnote_node::{LogError, NodeError, PeerId, Phase, testing::list_peers};
 
 const FAULTY_INDEXES: [u8; 3] = [1, 4, 7];
 
@@ -19,12 +21,26 @@ fn list_reports(network: &Network) -> Vec<Option<NodeHealth>> {
 
 /// Returns the number of voting nodes, and whether node 0 is safe to stop.
 fn assess_reports(network: &Network, reports: &[Option<NodeHealth>]) -> (usize, bool) {
-    let time = ObservationTime {
+    let committee = assess_committee(get_time(network), None, reports);
+    (committee.voting_count, committee.members[0].is_safe_to_stop)
+}
+
+fn get_time(network: &Network) -> ObservationTime {
+    ObservationTime {
         now_ms: network.context.current().epoch_millis(),
         epoch_ms: network.cluster.network.genesis.timing.epoch_ms,
-    };
-    let committee = assess_committee(time, None, reports);
-    (committee.voting_count, committee.members[0].is_safe_to_stop)
+    }
+}
+
+/// Returns the answer of `status --safe-to-stop` for node 0.
+async fn check_stop(network: &Network) -> bool {
+    let mut check = StopCheck::new(0);
+    loop {
+        if let Some(is_safe) = check.observe_reports(get_time(network), &list_reports(network)) {
+            return is_safe;
+        }
+        network.sleep(1000).await;
+    }
 }
 
 async fn assert_assessment_holds(network: &Network, expected: (usize, bool)) {
@@ -51,6 +67,43 @@ fn nodes_whose_logs_stall_do_not_count_as_voting() {
         stall_logs(network);
         network.sleep(7000).await;
         assert_assessment_holds(network, (7, false)).await;
+    });
+}
+
+#[test]
+fn a_stop_is_refused_although_no_report_shows_the_fault_yet() {
+    for has_wrong_clock in [false, true] {
+        run_standard_network(&[SHARD], async |network| {
+            network.sleep(3000).await;
+            assert!(check_stop(network).await);
+            if has_wrong_clock {
+                reboot_with_error(network, &FAULTY_INDEXES.map(get_shard_peer), -3000).await;
+                let is_safe = |network: &Network| assess_reports(network, &list_reports(network)).1;
+                network.wait_until(10_000, is_safe).await;
+            } else {
+                stall_logs(network);
+            }
+            assert!(assess_reports(network, &list_reports(network)).1);
+            assert!(!check_stop(network).await);
+        });
+    }
+}
+
+/// No batch arrives, so only the check at the node's start can find the fault.
+#[test]
+fn a_zone_node_that_cannot_write_its_journal_does_not_vote() {
+    run_standard_network(&[ZONE], async |network| {
+        let (chain, index) = (ZONE, 0);
+        let peer = PeerId { chain, index };
+        network.cluster.stop_nodes(&[peer]).await;
+        network.cluster.disks[&peer].batches.set_disk_full(true);
+        network.cluster.start_node(peer).await;
+        network.sleep(10_000).await;
+        let node = &network.cluster.nodes[&peer];
+        let failure = node.failure();
+        let has_failed = matches!(failure, Some(NodeError::Log(LogError::Journal(_))));
+        assert!(has_failed, "{failure:?}");
+        assert_ne!(node.chain.phase(), Phase::Voting);
     });
 }
 

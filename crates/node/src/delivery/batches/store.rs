@@ -2,6 +2,7 @@
 
 use super::{BatchId, BatchOutputs};
 use crate::{
+    LogError,
     runtime::{Runtime, run_blocking},
     timing::Timing,
     transport::ChannelSender,
@@ -35,6 +36,8 @@ pub struct BatchStore {
     /// Set when delivery starts on a zone.
     pub(super) link: OnceLock<PeerLink>,
     journal: Mutex<Option<Journal>>,
+    sync_start_time: Mutex<Option<SystemTime>>,
+    failure: Watch<Option<LogError>>,
 }
 
 /// How the store reaches the other members.
@@ -83,6 +86,10 @@ impl State {
         self.batches.contains_key(id)
     }
 
+    fn list_file_ids(&self) -> BTreeSet<JournalFileId> {
+        (self.batches.values().filter_map(|batch| batch.file_id)).collect()
+    }
+
     fn mark_synced(&mut self, id: &BatchId, file_id: Option<JournalFileId>) {
         if let Some(batch) = self.batches.get_mut(id)
             && self.unsynced_ids.remove(id)
@@ -116,8 +123,8 @@ impl BatchStore {
         })?;
         Ok(Self {
             state: Watch::new(state),
-            link: OnceLock::new(),
             journal: Mutex::new(Some(journal)),
+            ..Self::default()
         })
     }
 
@@ -193,14 +200,9 @@ impl BatchStore {
         });
     }
 
-    /// Syncs new batches whenever that is due, and deletes the files of dropped ones. While writes
-    /// fail, the node votes to finalize no block with a new batch.
-    pub(in crate::delivery) async fn write_journal(
-        self: Arc<Self>,
-        context: impl Runtime,
-        timing: Timing,
-    ) {
-        let mut has_failed = false;
+    /// Syncs new batches whenever that is due, and deletes the files of dropped ones. Rule LOG-5: it ends
+    /// at the first failure, which restarts the node.
+    pub(in crate::delivery) async fn write_journal(self: Arc<Self>, context: impl Runtime) {
         loop {
             let is_due =
                 |state: &State| state.is_sync_due || state.unsynced_byte_count >= SYNC_BYTE_COUNT;
@@ -208,16 +210,36 @@ impl BatchStore {
                 .wait_for(|state| is_due(state).then_some(()))
                 .await;
             let store = self.clone();
+            *self.sync_start_time.lock() = Some(context.current());
             let result = run_blocking(&context, move || store.sync_batches()).await;
-            if let Err(error) = &result {
-                if !has_failed {
-                    tracing::error!(%error, "REPORT-5: cannot store outputs; not voting for batches");
-                }
-                self.state.update(|state| state.is_sync_due = true);
-                context.sleep(timing.timeouts().recovery_retry).await;
+            *self.sync_start_time.lock() = None;
+            if let Err(error) = result {
+                let error = LogError::Journal(Arc::new(error));
+                return self.failure.update(|slot| *slot = Some(error));
             }
-            has_failed = result.is_err();
         }
+    }
+
+    pub(crate) async fn wait_for_failure(&self) -> LogError {
+        self.failure.wait_for(Option::clone).await
+    }
+
+    /// When the write that is in progress has started.
+    pub(crate) fn sync_start_time(&self) -> Option<SystemTime> {
+        *self.sync_start_time.lock()
+    }
+
+    /// Fails if there is a journal that cannot sync a record. A node checks this before it votes, because
+    /// on an idle zone nothing else would show that it can finalize no batch.
+    pub(crate) fn check_journal(&self) -> Result<(), LogError> {
+        let mut journal = self.journal.lock();
+        let Some(journal) = journal.as_mut() else {
+            return Ok(());
+        };
+        // `Self::open` skips a record that holds no batch.
+        let result = journal.append_records([vec![0]]);
+        journal.retain_files(&self.state.read(State::list_file_ids));
+        (result.map(drop)).map_err(|error| LogError::Journal(Arc::new(error)))
     }
 
     fn sync_batches(&self) -> io::Result<()> {
@@ -236,9 +258,7 @@ impl BatchStore {
                 });
             });
         }
-        let list_file_ids =
-            |state: &State| (state.batches.values().filter_map(|batch| batch.file_id)).collect();
-        journal.retain_files(&self.state.read(list_file_ids));
+        journal.retain_files(&self.state.read(State::list_file_ids));
         result
     }
 }

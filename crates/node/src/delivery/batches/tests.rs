@@ -2,7 +2,8 @@
 //! cut off.
 
 use crate::{
-    Backlog, ChannelId, ChannelSender, EntrySource, NodeInputs, Parent, PeerId, ServiceInputs,
+    Backlog, ChannelId, ChannelSender, EntrySource, LogError, NodeError, NodeInputs, Parent,
+    PeerId, ServiceInputs,
     delivery::{
         buffer::ReportBuffer,
         message::{Message, Report},
@@ -225,7 +226,18 @@ fn no_batch_is_certified_until_7_nodes_have_synced_it() {
             zone.push_report(1, |_| {});
             zone.sleep_ms(6000).await;
             zone.assert_stored_outputs(0);
+            let peer = get_zone_peer(full_index);
+            let failure = zone.cluster.nodes[&peer].failure();
+            assert!(matches!(
+                failure,
+                Some(NodeError::Log(LogError::Journal(_)))
+            ));
             files.set_disk_full(false);
+            zone.cluster.stop_nodes(&[peer]).await;
+            zone.start_node(full_index).await;
+            zone.sleep_ms(5000).await;
+            // A restart of node 5 drops the only copy of the outputs, which the shard then sends again.
+            zone.push_report(1, |_| {});
             zone.sleep_ms(4000).await;
             zone.assert_stored_outputs(OUTPUT_COUNT);
         });
