@@ -1,6 +1,9 @@
 //! The audit of one chain.
 
-use std::{sync::atomic::Ordering, time::Instant};
+use std::{
+    sync::atomic::Ordering,
+    time::{Duration, Instant},
+};
 
 use rayon::prelude::*;
 use shardnote_ledger::{
@@ -134,12 +137,17 @@ impl<'a> ChainAudit<'a> {
     }
 
     fn follow_chain(&mut self) -> Result<(), AuditError> {
+        // The tips show which sources have an abandoned branch. Without any, the first poll fails too.
+        let tips = (self.downloader).list_tips(self.progress.header(), Duration::ZERO);
+        (tips.iter().flatten()).for_each(|tip| self.check_branch(tip, false));
         while self.can_extend() {
             let start_time = Instant::now();
-            let result = (self.downloader).poll_blocks(self.progress.header().height + 1);
+            let result = (self.downloader).poll_blocks(self.progress.header());
             let blocks = self.record_download(result);
             if let Some(blocks) = &blocks {
                 self.verify_blocks(blocks)?;
+            } else if let Some(tip) = self.downloader.poll_tip(self.progress.header()) {
+                self.check_branch(&tip, false);
             }
             let age_ms = ((self.context.options.get_time_ms)())
                 .saturating_sub(self.progress.header().context.timestamp_ms);
@@ -155,10 +163,12 @@ impl<'a> ChainAudit<'a> {
     /// the future, and the chain continues after it (rule BLOCK-2).
     fn find_min_end_height(&mut self) -> Result<u64, AuditError> {
         let options = self.context.options;
-        let result = self.downloader.find_tip_height(options.stall_timeout);
-        let Some(tip_height) = self.record_download(result) else {
+        let result = (self.downloader).list_tips(self.progress.header(), options.stall_timeout);
+        let Some(tips) = self.record_download(result) else {
             return Ok(0);
         };
+        tips.iter().for_each(|tip| self.check_branch(tip, false));
+        let tip_height = tips.iter().map(|tip| tip.height).fold(0, u64::max);
         if options.covers_tips {
             self.verify_up_to(tip_height)?;
             // Only a later block shows that a chain whose tip is dated ahead has not stopped.
@@ -181,7 +191,11 @@ impl<'a> ChainAudit<'a> {
         let mut height = self.progress.header().height;
         let mut candidate = Some((height, self.progress.header().context.timestamp_ms));
         while height < tip_height {
-            for block in (self.downloader).download_blocks(height + 1, options.stall_timeout)? {
+            for block in (self.downloader).download_blocks(
+                self.progress.header(),
+                height + 1,
+                options.stall_timeout,
+            )? {
                 let timestamp_ms = block.header.context.timestamp_ms;
                 height = block.header.height;
                 if candidate.is_none_or(|(_, candidate_ms)| timestamp_ms < candidate_ms) {
@@ -209,7 +223,9 @@ impl<'a> ChainAudit<'a> {
     fn verify_segment(&mut self, min_height: u64) -> Result<(), AuditError> {
         let start_height = self.progress.header().height + 1;
         let timeout = self.context.options.stall_timeout;
-        let result = self.downloader.download_blocks(start_height, timeout);
+        let result = self
+            .downloader
+            .download_blocks(self.progress.header(), start_height, timeout);
         let Some(blocks) = self.record_download(result) else {
             return Ok(());
         };
@@ -225,16 +241,27 @@ impl<'a> ChainAudit<'a> {
         download.ok()
     }
 
+    /// Rules RESTART-2 and RESTART-4: ends the audit of this branch if that of the certified `header` replaces it.
+    /// If the audit has already restarted for a record that abandons the head, a conflict is a violation.
+    fn check_branch(&mut self, header: &Header, has_conflict: bool) {
+        let (head, now_ms) = (self.progress.header(), (self.context.options.get_time_ms)());
+        if header.replaces_branch(head, has_conflict, now_ms)
+            && !(self.context.committees).is_abandoned(self.chain, head.context.view)
+        {
+            self.progress.abandoning_record = header.last_record().cloned();
+            self.publish_progress();
+        }
+    }
+
     fn verify_blocks(&mut self, blocks: &[Block]) -> Result<(), AuditError> {
         let head = self.progress.header();
         let (previous_height, previous_count) = (head.height, self.progress.new_transaction_count);
-        let abandoning_record = (blocks.first())
-            .filter(|block| block.header.parent != head.compute_digest())
-            .and_then(|block| block.header.last_record())
-            .filter(|record| self.context.is_newly_abandoned(head, record));
-        if abandoning_record.is_some() {
-            self.progress.abandoning_record = abandoning_record.cloned();
-        } else {
+        if let Some(block) =
+            (blocks.first()).filter(|block| block.header.parent != head.compute_digest())
+        {
+            self.check_branch(&block.header, true);
+        }
+        if self.progress.abandoning_record.is_none() {
             let (valid_count, invalid_transaction) = self.find_invalid_transaction(blocks).unzip();
             let valid_blocks = &blocks[..valid_count.unwrap_or(blocks.len())];
             self.progress.violation = self.execute_blocks(valid_blocks)?.or(invalid_transaction);

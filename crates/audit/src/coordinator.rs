@@ -131,14 +131,18 @@ fn find_abandoning_record(
     context: &Context<'_>,
     chains: &BTreeMap<ChainId, ChainProgress>,
 ) -> Option<RecordSummary> {
-    let accepted_records = (chains.values())
+    let mut accepted_records = (chains.values())
         .filter_map(|progress| progress.header().extension.as_ref())
         .flat_map(|extension| &extension.recovery.cited_branches)
         .filter_map(|branch| branch.accepted_record.as_ref());
-    let own_records = (chains.values()).filter_map(|progress| progress.abandoning_record.as_ref());
+    let mut own_records =
+        (chains.values()).filter_map(|progress| progress.abandoning_record.as_ref());
     let abandons_head = |record: &&RecordSummary| {
         let head = chains.get(&record.chain).map(ChainProgress::header);
         head.is_some_and(|head| context.is_newly_abandoned(head, record))
     };
-    (own_records.chain(accepted_records).find(abandons_head)).cloned()
+    (own_records
+        .next()
+        .or_else(|| accepted_records.find(abandons_head)))
+    .cloned()
 }

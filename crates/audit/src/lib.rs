@@ -15,7 +15,7 @@ mod source;
 mod workspace;
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     sync::{Mutex, MutexGuard, PoisonError, atomic::AtomicBool},
     time::Duration,
 };
@@ -143,10 +143,11 @@ fn run_audit(
             genesis_timestamp_ms: genesis.timestamp_ms,
         });
     }
+    let (mut committees, mut restart_records) = (committees.without_records(), BTreeSet::new());
     loop {
         let context = Context {
             genesis,
-            committees,
+            committees: &committees,
             sources,
             options,
             is_following: observer.is_some(),
@@ -168,9 +169,13 @@ fn run_audit(
             Outcome::Finished(report) => return Ok(report),
             Outcome::Abandoned(record) => {
                 tracing::warn!(chain = %record.chain, "a recovery record has abandoned verified blocks, so the audit restarts from the genesis");
-                committees.adopt_record(&record);
                 workspace.save_configurations(&[])?;
                 workspace.delete_chains()?;
+                // Rule RESTART-4: a new record may be that of a restore which has undone the known ones.
+                if restart_records.insert(record.digest) {
+                    committees = committees.without_records();
+                }
+                committees.adopt_record(&record);
             }
         }
     }

@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 use shardnote_api::{ApiError, ClientOptions, GatewayClient};
 use shardnote_protocol::{
     block::Block, certificate::Segment, chain::ChainId, committee_tracker::CommitteeTracker,
+    header::Header,
 };
 use tokio::runtime::Handle;
 
@@ -12,6 +13,9 @@ use tokio::runtime::Handle;
 pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// How long [`Downloader::poll_blocks`] prefers other sources to one that has failed.
 const FAILURE_PENALTY: Duration = Duration::from_secs(30);
+/// The least time between two requests of [`Downloader::poll_tip`] to one source.
+const TIP_INTERVAL: Duration = Duration::from_secs(5);
+const ABANDONED_BRANCH: &str = "its blocks are on an abandoned branch";
 const NO_LATER_BLOCK: &str = "no later block";
 
 /// An untrusted copy of the chains.
@@ -89,6 +93,10 @@ pub(crate) struct Downloader<'a> {
     source_index: usize,
     /// By source index, the time and the cause of its last failure in [`Self::poll_blocks`].
     failures: Vec<Option<(Instant, String)>>,
+    /// By source index, the time of the last request in [`Self::poll_tip`].
+    tip_times: Vec<Option<Instant>>,
+    /// The most recent one that a source has proved.
+    newest_tip: Option<Header>,
     get_time_ms: &'a (dyn Fn() -> u64 + Sync),
 }
 
@@ -107,39 +115,76 @@ impl<'a> Downloader<'a> {
             sources,
             source_index: chain_index % sources.len(),
             failures: vec![None; sources.len()],
+            tip_times: vec![None; sources.len()],
+            newest_tip: None,
             get_time_ms,
         }
     }
 
-    /// Returns the greatest height that a source names as its tip and proves, or why none does
-    /// after `timeout`.
-    pub fn find_tip_height(&self, timeout: Duration) -> Result<u64, String> {
-        let prove_tip = |source: &dyn BlockSource| {
-            let height = source
-                .fetch_tip_height(self.chain)
-                .map_err(|error| error.to_string())?;
-            self.request_blocks(source, height.max(1), Duration::ZERO)?;
-            Ok::<_, String>(height)
-        };
-        repeat_rounds(timeout, |failures| {
-            let heights = self.sources.iter().filter_map(|source| {
+    /// Returns the tips that the sources name and prove, or why none does after `timeout`. It omits those of
+    /// abandoned branches, unless they replace the branch of `head`.
+    pub fn list_tips(&mut self, head: &Header, timeout: Duration) -> Result<Vec<Header>, String> {
+        let mut tips = repeat_rounds(timeout, |failures| {
+            let tips = Vec::from_iter(self.sources.iter().filter_map(|source| {
                 let record_failure = |cause| failures.push(format!("{}: {cause}", source.name()));
-                prove_tip(*source).map_err(record_failure).ok()
-            });
-            heights.max()
-        })
+                self.prove_tip(*source, head).map_err(record_failure).ok()
+            }));
+            Some(tips).filter(|tips| !tips.is_empty())
+        })?;
+        tips.retain(|tip| !self.is_replaced(tip));
+        Ok(tips)
+    }
+
+    /// Returns the tip of the source that [`Self::poll_blocks`] has asked last, unless it was asked for that recently.
+    pub fn poll_tip(&mut self, head: &Header) -> Option<Header> {
+        let time = &mut self.tip_times[self.source_index];
+        if time.is_some_and(|time| time.elapsed() < TIP_INTERVAL) {
+            return None;
+        }
+        *time = Some(Instant::now());
+        let tip = self.prove_tip(self.sources[self.source_index], head).ok();
+        tip.filter(|tip| !self.is_replaced(tip))
+    }
+
+    fn prove_tip(&mut self, source: &dyn BlockSource, head: &Header) -> Result<Header, String> {
+        let height = (source.fetch_tip_height(self.chain)).map_err(|error| error.to_string())?;
+        // Rule RESTART-4: a restore may reuse the views that a known record has abandoned.
+        let committees = self.committees.without_records();
+        let mut blocks =
+            self.fetch_certified_blocks(source, &committees, height.max(1), Duration::ZERO)?;
+        let tip = blocks.swap_remove(0).header;
+        let now_ms = (self.get_time_ms)();
+        if self.committees.is_abandoned(self.chain, tip.context.view)
+            && !tip.replaces_branch(head, false, now_ms)
+        {
+            return Err(ABANDONED_BRANCH.to_owned());
+        }
+        let is_newer = |newest: &Header| {
+            tip.replaces_branch(newest, false, now_ms)
+                || tip.get_recency(now_ms) > newest.get_recency(now_ms) && !self.is_replaced(&tip)
+        };
+        if self.newest_tip.as_ref().is_none_or(is_newer) {
+            self.newest_tip = Some(tip.clone());
+        }
+        Ok(tip)
+    }
+
+    fn is_replaced(&self, header: &Header) -> bool {
+        (self.newest_tip.as_ref())
+            .is_some_and(|tip| tip.replaces_branch(header, false, (self.get_time_ms)()))
     }
 
     /// Returns certified blocks from `start_height`, or what all sources have answered after `timeout`.
     pub fn download_blocks(
         &mut self,
+        head: &Header,
         start_height: u64,
         timeout: Duration,
     ) -> Result<Vec<Block>, String> {
         repeat_rounds(timeout, |failures| {
             for _ in self.sources {
                 let source = self.sources[self.source_index];
-                match self.request_blocks(source, start_height, POLL_INTERVAL.min(timeout)) {
+                match self.request_blocks(source, head, start_height, POLL_INTERVAL.min(timeout)) {
                     Ok(blocks) => return Some(blocks),
                     Err(cause) => failures.push(format!("{}: {cause}", source.name())),
                 }
@@ -149,9 +194,9 @@ impl<'a> Downloader<'a> {
         })
     }
 
-    /// Asks one source for certified blocks from `start_height`. The sources take turns, so one that
+    /// Asks one source for certified blocks after `head`. The sources take turns, so one that
     /// lags or withholds blocks delays them by one request. An error has each source's last answer.
-    pub fn poll_blocks(&mut self, start_height: u64) -> Result<Vec<Block>, String> {
+    pub fn poll_blocks(&mut self, head: &Header) -> Result<Vec<Block>, String> {
         let source_count = self.sources.len();
         let next_index = (self.source_index + 1) % source_count;
         let is_penalized = |index: &usize| {
@@ -163,7 +208,7 @@ impl<'a> Downloader<'a> {
         let index = indexes
             .find(|index| !is_penalized(index))
             .unwrap_or(next_index);
-        let result = self.request_blocks(self.sources[index], start_height, POLL_INTERVAL);
+        let result = self.request_blocks(self.sources[index], head, head.height + 1, POLL_INTERVAL);
         self.source_index = index;
         self.failures[index] = (result.as_ref().err()).map(|cause| (Instant::now(), cause.clone()));
         result.map_err(|_| {
@@ -175,11 +220,31 @@ impl<'a> Downloader<'a> {
         })
     }
 
-    /// Rules CERT-1 to CERT-4, SEAT-4 to SEAT-6, PRUNE-1 and PRUNE-2. A forged segment is
-    /// the source's fault, not the chain's.
+    /// Refuses the blocks of a branch that the branch of `head` or of the newest tip has replaced, which are no violation.
     fn request_blocks(
         &self,
         source: &dyn BlockSource,
+        head: &Header,
+        start_height: u64,
+        wait: Duration,
+    ) -> Result<Vec<Block>, String> {
+        let blocks = self.fetch_certified_blocks(source, self.committees, start_height, wait)?;
+        let first = &blocks[0].header;
+        let has_conflict = start_height == head.height + 1 && first.parent != head.compute_digest();
+        let is_replaced_by_head =
+            has_conflict && head.replaces_branch(first, true, (self.get_time_ms)());
+        match is_replaced_by_head || self.is_replaced(&blocks[blocks.len() - 1].header) {
+            true => Err(ABANDONED_BRANCH.to_owned()),
+            false => Ok(blocks),
+        }
+    }
+
+    /// Rules CERT-1 to CERT-4, SEAT-4 to SEAT-6, PRUNE-1 and PRUNE-2. A forged segment is
+    /// the source's fault, not the chain's.
+    fn fetch_certified_blocks(
+        &self,
+        source: &dyn BlockSource,
+        committees: &CommitteeTracker,
         start_height: u64,
         wait: Duration,
     ) -> Result<Vec<Block>, String> {
@@ -188,7 +253,7 @@ impl<'a> Downloader<'a> {
             .ok_or(NO_LATER_BLOCK)?;
         // Sources go on pruning during the audit.
         let now_ms = (self.get_time_ms)();
-        match segment.verify_history(self.committees, self.chain, start_height, now_ms) {
+        match segment.verify_history(committees, self.chain, start_height, now_ms) {
             Ok(segment) => Ok(segment.into_inner().blocks),
             Err(error) => {
                 let (gateway, chain) = (source.name(), self.chain);

@@ -1,6 +1,8 @@
 //! Finds the newest blocks of all chains that cite nothing after each other.
 //!
 //! A recovery record must keep every cited block (rule RESTART-1), so a network restarts only from such a cut.
+//! The cut also has the seal of each of its batches: a restored root would decide such a batch too late, and
+//! refund its settled payments (rule MASK-2).
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -14,43 +16,85 @@ use crate::Point;
 
 /// Bounds the memory while another chain holds the cut back.
 const MAX_CANDIDATE_COUNT: usize = 4096;
+/// A healthy network decides a batch within this many epochs. No cut waits longer for a seal.
+const MAX_SEAL_DELAY_EPOCH_COUNT: u64 = 3;
 
 /// By chain, its restore point and then its later certified blocks.
 #[derive(Default)]
-pub(crate) struct CutFinder(BTreeMap<ChainId, VecDeque<Point>>);
+pub(crate) struct CutFinder(BTreeMap<ChainId, VecDeque<Candidate>>);
+
+/// A shard's block with a batch.
+#[derive(Clone, Copy)]
+pub(crate) struct BatchBlock {
+    pub height: u64,
+    pub timestamp_ms: u64,
+}
+
+struct Candidate {
+    point: Point,
+    /// The newest one up to `point`.
+    last_batch: Option<BatchBlock>,
+}
+
+/// The index of one candidate of each chain.
+type Cut = BTreeMap<ChainId, usize>;
 
 impl CutFinder {
     /// The first point of a chain is its restore point.
-    pub fn add_point(&mut self, chain: ChainId, point: Point) {
-        let points = self.0.entry(chain).or_default();
-        points.push_back(point);
-        if points.len() > MAX_CANDIDATE_COUNT {
-            points.remove(1);
+    pub fn add_point(&mut self, chain: ChainId, point: Point, last_batch: Option<BatchBlock>) {
+        let candidates = self.0.entry(chain).or_default();
+        candidates.push_back(Candidate { point, last_batch });
+        if candidates.len() > MAX_CANDIDATE_COUNT {
+            candidates.remove(1);
         }
     }
 
-    /// Advances the restore points as far as possible, and returns them.
-    pub fn advance_cut(&mut self) -> BTreeMap<ChainId, Point> {
-        let mut indexes =
-            BTreeMap::from_iter((self.0.iter()).map(|(&chain, points)| (chain, points.len() - 1)));
-        loop {
-            let find_point = |chain| Some(&self.0.get(&chain)?[indexes[&chain]]);
-            let cites_beyond_cut = |&(chain, &index): &(&ChainId, &usize)| {
-                index > 0
-                    && self.0[chain][index]
-                        .find_missing_citation(find_point)
-                        .is_some()
-            };
-            let Some((&chain, &index)) = indexes.iter().find(cites_beyond_cut) else {
-                break;
-            };
-            indexes.insert(chain, index - 1);
-        }
-        let advance_chain = |(&chain, points): (&ChainId, &mut VecDeque<Point>)| {
-            points.drain(..indexes[&chain]);
-            (chain, points[0].clone())
+    /// Advances the restore points as far as possible, and returns them. `now_ms` is the Unix time.
+    pub fn advance_cut(&mut self, epoch_ms: u64, now_ms: u64) -> BTreeMap<ChainId, Point> {
+        let max_delay_ms = MAX_SEAL_DELAY_EPOCH_COUNT * epoch_ms;
+        let get_root = |cut: &Cut| &self.0[&ChainId::Root][cut[&ChainId::Root]].point;
+        let tips = Cut::from_iter((self.0.iter()).map(|(&chain, list)| (chain, list.len() - 1)));
+        let newest_root = get_root(&tips);
+        let consistent = self.lower_cut(tips, |_, _, _| false);
+        let decided = self.lower_cut(consistent.clone(), |cut, chain, batch| {
+            let is_overdue = batch.height > newest_root.get_cited_height(chain)
+                && batch.timestamp_ms.abs_diff(now_ms) > max_delay_ms;
+            batch.height > get_root(cut).get_cited_height(chain) && !is_overdue
+        });
+        // Blocks without a certificate of their own can rule out every recent cut of decided batches.
+        let [consistent_ms, decided_ms] =
+            [&consistent, &decided].map(|cut| get_root(cut).timestamp_ms);
+        let cut = match consistent_ms.saturating_sub(decided_ms) > max_delay_ms {
+            true => consistent,
+            false => decided,
+        };
+        let advance_chain = |(&chain, candidates): (&ChainId, &mut VecDeque<Candidate>)| {
+            candidates.drain(..cut[&chain]);
+            (chain, candidates[0].point.clone())
         };
         self.0.iter_mut().map(advance_chain).collect()
+    }
+
+    /// Returns the newest cut up to `cut` that cites nothing beyond itself, and in which no shard's last
+    /// batch `needs_later_seal`.
+    fn lower_cut(
+        &self,
+        mut cut: Cut,
+        needs_later_seal: impl Fn(&Cut, ChainId, BatchBlock) -> bool,
+    ) -> Cut {
+        loop {
+            let find_point = |chain| Some(&self.0.get(&chain)?[cut[&chain]].point);
+            let is_beyond_cut = |&(&chain, &index): &(&ChainId, &usize)| {
+                let Candidate { point, last_batch } = &self.0[&chain][index];
+                index > 0
+                    && (point.find_missing_citation(find_point).is_some()
+                        || last_batch.is_some_and(|batch| needs_later_seal(&cut, chain, batch)))
+            };
+            let Some((&chain, &index)) = cut.iter().find(is_beyond_cut) else {
+                return cut;
+            };
+            cut.insert(chain, index - 1);
+        }
     }
 }
 

@@ -30,6 +30,17 @@ pub enum BackupError {
         "this increment restores the root with configuration number={number}, and the network file has a later one; remove each [[configurations]] entry with a greater number from the network file of every node, gateway and command"
     )]
     LaterConfiguration { number: u64 },
+    /// A `Genesis` never drops a configuration, so the caller opens the recorder again with those below `number`.
+    #[error(
+        "the known configuration with number={number} is not the one that the root has recorded"
+    )]
+    UndoneConfiguration { number: u64 },
+    #[error(
+        "the network file lacks a key change of chain={chain} that the backup has; `shardnote backup` adds it to the backup's network.toml, even if no gateway answers"
+    )]
+    MissingKeyChange { chain: ChainId },
+    #[error("{0}; it holds only abandoned blocks, so it can be deleted")]
+    AbandonedIncrement(Box<Self>),
     #[error("the backup has no restorable block of chain={chain}")]
     NoBlock { chain: ChainId },
     #[error(
@@ -67,6 +78,16 @@ impl BackupError {
                 cause,
             },
         }
+    }
+
+    /// Tells whether a file does not exist.
+    pub(crate) fn is_missing_file(&self) -> bool {
+        matches!(self, Self::File { cause, .. } if cause.kind() == io::ErrorKind::NotFound)
+    }
+
+    /// Tells whether the contents of a file are gone, so that repeating the read cannot succeed.
+    pub(crate) fn is_lost_file(&self) -> bool {
+        self.is_missing_file() || matches!(self, Self::Damaged { .. })
     }
 
     pub(crate) fn from_damage(path: &Path, cause: impl ToString) -> Self {

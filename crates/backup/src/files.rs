@@ -52,9 +52,9 @@ impl BackupDirectory {
         list_numbers(get_parent(&self.get_snapshot_path(chain, 0)))
     }
 
-    /// Tells whether a recorder has ever opened the directory.
-    pub fn has_lock_file(&self) -> bool {
-        self.0.join(LOCK_FILE_NAME).exists()
+    /// Tells whether a recorder has opened the directory, or the directory of which this one is a copy.
+    pub fn holds_backup(&self) -> Result<bool, BackupError> {
+        Ok(self.0.join(LOCK_FILE_NAME).exists() || self.find_last_sequence()?.is_some())
     }
 
     /// Becomes the only writer until the result is dropped, and deletes the temporary files of an earlier one.
@@ -81,7 +81,7 @@ impl BackupDirectory {
         TempDir::new_in(self.get_temporary_path()).map_err(BackupError::from_io(&self.0))
     }
 
-    /// Durably creates `path` with what `write_contents` writes. The file appears only when it is complete.
+    /// Durably creates or replaces `path` with what `write_contents` writes. The file appears only when it is complete.
     pub(crate) fn publish_file(
         &self,
         path: &Path,

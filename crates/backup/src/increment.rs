@@ -56,6 +56,16 @@ pub(crate) struct FramesLocation {
     offset: u64,
 }
 
+/// The heights of one chain in one increment.
+#[derive(Clone, Copy)]
+pub(crate) struct Span {
+    pub sequence: u64,
+    pub first_height: u64,
+    pub last_height: u64,
+    /// From the start of the file.
+    offset: u64,
+}
+
 /// The compressed new blocks of one chain.
 pub(crate) struct NewFrames {
     pub first_height: u64,
@@ -88,6 +98,10 @@ impl Point {
                 .map(|branch| (branch.chain, branch.view))
                 .collect(),
         }
+    }
+
+    pub(crate) fn get_cited_height(&self, chain: ChainId) -> u64 {
+        self.cited_heights.get(&chain).copied().unwrap_or(0)
     }
 
     /// Returns a chain of which this block cites more than `find_point` keeps.
@@ -139,30 +153,44 @@ impl BackupDirectory {
     }
 
     pub(crate) fn read_manifest(&self, sequence: u64) -> Result<Manifest, BackupError> {
+        Ok(self.read_increment(sequence)?.0)
+    }
+
+    /// Returns the manifest of one increment, and the span of each chain that has blocks in it.
+    pub(crate) fn read_increment(
+        &self,
+        sequence: u64,
+    ) -> Result<(Manifest, BTreeMap<ChainId, Span>), BackupError> {
         let path = self.get_increment_path(sequence);
-        let result = File::open(&path).and_then(|mut file| read_record::<Manifest>(&mut file));
-        let manifest = result.map_err(BackupError::from_io(&path))?;
+        let read_file = || -> io::Result<(Manifest, u64)> {
+            let mut file = File::open(&path)?;
+            Ok((read_record(&mut file)?, file.stream_position()?))
+        };
+        let (manifest, manifest_size) = read_file().map_err(BackupError::from_io(&path))?;
         if manifest.sequence != sequence || manifest.previous_sequence >= Some(sequence) {
             return Err(BackupError::from_damage(&path, "it is another increment"));
         }
-        Ok(manifest)
+        let spans = manifest.chains.iter().filter_map(|(&chain, entry)| {
+            let span = entry.frames.map(|frames| Span {
+                sequence,
+                first_height: frames.first_height,
+                last_height: entry.tip.height,
+                offset: manifest_size.saturating_add(frames.offset),
+            });
+            Some((chain, span?))
+        });
+        let spans = spans.collect();
+        Ok((manifest, spans))
     }
 
-    /// Returns the unverified segments of `chain` in one increment.
-    pub(crate) fn read_segments(
-        &self,
-        sequence: u64,
-        chain: ChainId,
-    ) -> Result<Vec<Segment<Block>>, BackupError> {
-        let path = self.get_increment_path(sequence);
+    /// Returns the unverified segments of `span`.
+    pub(crate) fn read_segments(&self, span: &Span) -> Result<Vec<Segment<Block>>, BackupError> {
+        let path = self.get_increment_path(span.sequence);
         let read_frames = || -> io::Result<_> {
             let (mut file, mut segments) = (File::open(&path)?, Vec::new());
-            let manifest: Manifest = read_record(&mut file)?;
-            if let Some(frames) = (manifest.chains.get(&chain)).and_then(|entry| entry.frames) {
-                file.seek(SeekFrom::Current(frames.offset.cast_signed()))?;
-                for frame in read_record::<Vec<Vec<u8>>>(&mut file)? {
-                    segments.extend(decode_frame(&frame)?);
-                }
+            file.seek(SeekFrom::Start(span.offset))?;
+            for frame in read_record::<Vec<Vec<u8>>>(&mut file)? {
+                segments.extend(decode_frame(&frame)?);
             }
             Ok(segments)
         };

@@ -5,16 +5,23 @@
 //! nothing, so it keeps up on one core. A [`Backup`] reads the increments and executes their blocks: to
 //! restore a node, to verify the files, or to write a *snapshot* that shortens the next execution.
 
+mod branch;
 mod cut;
 mod error;
 mod files;
 mod increment;
+mod network_file;
 mod recorder;
 mod replay;
+mod requests;
 mod snapshot;
+mod source;
+mod spans;
+mod verification;
 
 pub use error::BackupError;
 pub use files::BackupDirectory;
 pub use increment::{ChainEntry, Manifest, Point};
-pub use recorder::{FrameSource, Recorder, Round};
+pub use recorder::{Recorder, Round};
 pub use replay::{Backup, RestoredChain, SegmentSink};
+pub use source::{ClaimedTip, FrameSource};

@@ -1,93 +1,110 @@
-//! Downloads the new blocks of every chain, and writes them as one increment.
+//! Collects the new blocks of every chain, and writes them as one increment.
 
-use std::{collections::BTreeMap, fs::File, ops::Range, thread};
+mod chain;
 
-use shardnote_history::{compress_frame, verify_segments};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fs::File,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
 use shardnote_ledger::create_genesis_block;
 use shardnote_protocol::{
-    block::Block, certificate::Segment, chain::ChainId, committee_tracker::CommitteeTracker,
-    header::Header, key_change::KeyChange, recovery::RecordSummary,
+    chain::ChainId, committee_tracker::CommitteeTracker, configuration::ConfigurationError,
+    header::Header, key_change::KeyChange, network::Network,
 };
 
 use crate::{
-    BackupDirectory, BackupError, ChainEntry, Manifest, Point,
-    cut::{CutFinder, add_cited_heights},
-    increment::NewFrames,
+    BackupDirectory, BackupError, FrameSource, Manifest,
+    branch::{Branch, list_records},
+    cut::CutFinder,
+    network_file::NetworkFile,
+    requests::{Event, HEDGE_DELAY, Requests, Response},
+    source::Frame,
+    spans::SpanIndex,
 };
+use chain::RecordedChain;
 
-/// The most heights that are requested at once.
-const WINDOW_HEIGHT_COUNT: u64 = 128;
-/// A chain's part of an increment ends with the first window after this many bytes.
-const MAX_CHAIN_BYTE_COUNT: usize = 8 << 20;
-
-/// An untrusted copy of the chains. Every call must have a timeout.
-pub trait FrameSource: Sync {
-    /// Returns the name that error messages use.
-    fn name(&self) -> &str;
-
-    /// Returns the height of the newest block of each chain.
-    fn fetch_tip_heights(&self) -> Result<BTreeMap<ChainId, u64>, String>;
-
-    /// Returns the newest blocks of `heights` with all their certificates, or none without the last one.
-    fn fetch_frame(
-        &self,
-        chain: ChainId,
-        heights: Range<u64>,
-    ) -> Result<Vec<Segment<Block>>, String>;
-}
-
-/// The only writer of a backup's increments.
-pub struct Recorder<'a> {
+/// The only writer of a backup's increments and network file.
+pub struct Recorder {
     directory: BackupDirectory,
-    committees: &'a CommitteeTracker,
+    /// It knows no record, because `branches` may have to give one up.
+    committees: CommitteeTracker,
+    network_file: NetworkFile,
+    requests: Requests,
     /// The increment that the next one continues.
     manifest: Option<Manifest>,
     next_sequence: u64,
+    /// Those of `manifest`, and of the configurations that the root's tip has recorded.
+    chains: BTreeMap<ChainId, RecordedChain>,
+    branches: BTreeMap<ChainId, Branch>,
     cut_finder: CutFinder,
+    /// The Unix time of the first round.
+    start_time_ms: Option<u64>,
     _lock: File,
 }
 
 /// The result of [`Recorder::record_increment`].
 #[derive(Debug, Default)]
 pub struct Round {
-    /// Without a new block, no increment was written.
     pub block_count: u64,
-    /// Whether the sources have more blocks than one increment takes.
+    /// Whether the next round should follow at once, because more blocks are waiting.
     pub is_truncated: bool,
-    /// The chains of which the backup has every block of some source.
+    /// Whether the backup has returned to an earlier block of some chain.
+    pub has_abandoned_blocks: bool,
+    /// Whether a source is still sending blocks.
+    pub has_open_offer: bool,
+    /// The chains of which the backup has the tip of a source, and every block that any source had in the first round.
     pub current_chains: Vec<ChainId>,
     /// What has failed at each source.
     pub failures: Vec<String>,
 }
 
-/// The new blocks of one chain.
-struct Download {
-    chain: ChainId,
-    tip: Point,
-    frames: Vec<Vec<u8>>,
-    certified_points: Vec<Point>,
-    /// The recovery records that the newest certified header shows.
-    records: Vec<RecordSummary>,
+/// A round in progress.
+#[derive(Default)]
+struct RoundState {
+    now_ms: u64,
     failures: Vec<String>,
+    /// The chains of which the backup has the tip of a source.
+    reached_chains: BTreeSet<ChainId>,
+    /// The chains of which a source has proved a newer block than the backup can get.
+    lagging_chains: BTreeSet<ChainId>,
+    /// Whether the tip of a source has changed the record of a chain, whose blocks may have been refused before.
+    has_new_record: bool,
+    /// By chain, the view from which its stored blocks cannot be continued, although no record abandons them.
+    first_lost_views: BTreeMap<ChainId, u64>,
 }
 
-impl<'a> Recorder<'a> {
-    /// Continues the backup in `directory`, or starts one.
+impl Recorder {
+    /// Continues the backup in `directory` from its newest readable increment, or starts one. `committees`
+    /// must have the genesis of `network`.
     pub fn open(
         directory: BackupDirectory,
-        committees: &'a CommitteeTracker,
+        network: Network,
+        committees: &CommitteeTracker,
+        sources: Vec<Arc<dyn FrameSource>>,
     ) -> Result<Self, BackupError> {
         let lock = directory.lock_for_writing()?;
-        let last_sequence = directory.find_last_sequence()?;
+        let (last_sequence, committees) = (
+            directory.find_last_sequence()?,
+            committees.without_records(),
+        );
         let mut recorder = Self {
+            network_file: NetworkFile::open(directory.clone(), network)?,
+            requests: Requests::new(sources, committees.clone()),
             directory,
             committees,
             manifest: None,
             next_sequence: last_sequence.map_or(0, |sequence| sequence + 1),
+            chains: BTreeMap::new(),
+            branches: BTreeMap::new(),
             cut_finder: CutFinder::default(),
+            start_time_ms: None,
             _lock: lock,
         };
-        recorder.continue_increment(last_sequence)?;
+        recorder.continue_increment(last_sequence, BTreeMap::new())?;
+        recorder.save_network(&recorder.list_key_changes())?;
         Ok(recorder)
     }
 
@@ -96,160 +113,385 @@ impl<'a> Recorder<'a> {
         self.manifest.as_ref()
     }
 
-    /// Stores the blocks that `sources` have after the last increment. `now_ms` is the Unix time, which
-    /// decides how young a pruned block may be. After an error, the recorder must be opened again.
+    /// Stores the blocks after the last increment that the sources supply within `timeout`. Later answers
+    /// go to the next round. `now_ms` is the Unix time. After an error, the recorder must be opened again.
     pub fn record_increment(
         &mut self,
-        sources: &[&dyn FrameSource],
+        timeout: Duration,
         now_ms: u64,
     ) -> Result<Round, BackupError> {
-        let mut round = Round::default();
-        let answers = map_concurrently(sources, |source| source.fetch_tip_heights());
-        let mut offers = BTreeMap::<_, Vec<_>>::new();
-        for (&source, answer) in sources.iter().zip(answers) {
-            let record_failure = |cause| round.failures.push(format!("{}: {cause}", source.name()));
-            for (chain, height) in answer.map_err(record_failure).unwrap_or_default() {
-                offers.entry(chain).or_default().push((source, height));
-            }
-        }
-        let mut entries = self.list_entries(|chain| {
-            offers
-                .get(&chain)
-                .is_some_and(|offers| offers.iter().any(|&(_, height)| height > 0))
-        });
-        let downloads = map_concurrently(entries.iter(), |(&chain, entry)| {
-            let mut download = Download::new(chain, entry.tip.clone());
-            let offers = offers.get(&chain).cloned().unwrap_or_default();
-            download.fetch_from_sources(self.committees, offers, now_ms);
-            download
-        });
-        for download in &downloads {
-            round.failures.extend_from_slice(&download.failures);
-            download
-                .records
-                .iter()
-                .for_each(|record| self.committees.adopt_record(record));
-        }
-        let is_abandoned = |download: &Download| {
-            self.committees
-                .is_abandoned(download.chain, download.tip.view)
+        let start_time_ms = *self.start_time_ms.get_or_insert(now_ms);
+        let mut state = RoundState {
+            now_ms,
+            ..RoundState::default()
         };
-        if self.has_abandoned_tip() || downloads.iter().any(is_abandoned) {
-            while self.has_abandoned_tip() {
-                self.continue_increment(
-                    self.manifest()
-                        .and_then(|manifest| manifest.previous_sequence),
-                )?;
-            }
+        self.download_blocks(&mut state, Instant::now() + timeout)?;
+        let mut round = Round {
+            is_truncated: state.has_new_record,
+            failures: state.failures,
+            ..Round::default()
+        };
+        if self.has_lost_tip(&state.first_lost_views) {
             let sequence = self.manifest().map(|manifest| manifest.sequence);
-            tracing::warn!(
-                sequence,
-                "RESTART-2: a recovery record has abandoned blocks, so the backup continues after an earlier increment"
-            );
-            return Ok(Round {
-                is_truncated: true,
-                ..round
-            });
-        }
-
-        let mut frames = BTreeMap::new();
-        for download in downloads {
-            let entry = entries
-                .get_mut(&download.chain)
-                .expect("the chain is listed");
-            round.block_count += download.tip.height - entry.tip.height;
-            let mut offered_heights = offers.get(&download.chain).into_iter().flatten();
-            if offered_heights.any(|&(_, height)| height <= download.tip.height) {
-                round.current_chains.push(download.chain);
+            self.continue_increment(sequence, state.first_lost_views)?;
+            let kept_sequence = self.manifest().map(|manifest| manifest.sequence);
+            if kept_sequence != sequence {
+                tracing::warn!(
+                    sequence = kept_sequence,
+                    "RESTART-2: a recovery record has abandoned blocks, so the backup continues after an earlier increment"
+                );
+                // The newest increment is the default of a restore, so it must not stay the abandoned one.
+                self.write_increment(true, now_ms)?;
             }
-            round.is_truncated |= download.is_full();
-            let first_height = entry.tip.height + 1;
-            if entry.tip != download.tip {
-                entry.has_certified_tip = download.certified_points.last() == Some(&download.tip);
-            }
-            entry.tip = download.tip;
-            for point in download.certified_points {
-                self.cut_finder.add_point(download.chain, point);
-            }
-            let payloads = download.frames;
-            frames.insert(
-                download.chain,
-                NewFrames {
-                    first_height,
-                    payloads,
-                },
-            );
+            (round.is_truncated, round.has_abandoned_blocks) = (true, true);
+            return Ok(round);
         }
-        if round.block_count > 0 {
-            self.write_increment(entries, &frames)?;
+        for (&chain, recorded) in &self.chains {
+            let block_count = recorded.count_new_blocks();
+            let has_open_offer = self.requests.has_open_offer(chain, recorded.tip().height);
+            round.block_count += block_count;
+            round.is_truncated |= recorded.is_full();
+            round.has_open_offer |= has_open_offer;
+            let has_all_blocks = !has_open_offer
+                && self.requests.has_all_tips()
+                && !state.lagging_chains.contains(&chain);
+            let is_reached = state.reached_chains.contains(&chain);
+            round.is_truncated |= block_count > 0 && has_open_offer && !is_reached;
+            // A block from after the start shows that a slow or boasting source has nothing from before it.
+            if is_reached && (has_all_blocks || recorded.tip().timestamp_ms >= start_time_ms) {
+                round.current_chains.push(chain);
+            }
         }
+        self.write_increment(round.block_count > 0, now_ms)?;
         Ok(round)
     }
 
-    fn continue_increment(&mut self, sequence: Option<u64>) -> Result<(), BackupError> {
-        self.manifest = sequence
-            .map(|sequence| self.directory.read_manifest(sequence))
-            .transpose()?;
-        self.cut_finder = CutFinder::default();
-        if let Some(manifest) = &self.manifest {
-            manifest.load_key_changes(&self.directory, self.committees)?;
-            for (&chain, entry) in &manifest.chains {
-                self.cut_finder
-                    .add_point(chain, entry.restore_point.clone());
-                // A stalled chain brings no later candidate, and would hold back the chains that cite its tip.
-                if entry.has_certified_tip {
-                    self.cut_finder.add_point(chain, entry.tip.clone());
+    /// Returns at `deadline`, or once no request is running or a stored block cannot be continued.
+    fn download_blocks(
+        &mut self,
+        state: &mut RoundState,
+        deadline: Instant,
+    ) -> Result<(), BackupError> {
+        while let Some(event) = self.requests.receive_event(Duration::ZERO) {
+            self.handle_event(state, event)?;
+        }
+        self.requests.list_tips();
+        while !self.has_lost_tip(&state.first_lost_views) {
+            self.open_recorded_chains();
+            for (&chain, recorded) in &self.chains {
+                let tips = (recorded.stored_height(), recorded.tip());
+                if self.committees.genesis().get_committee(chain).is_some()
+                    && (self.requests).schedule_chain(chain, tips, recorded.is_full(), state.now_ms)
+                {
+                    state.reached_chains.insert(chain);
                 }
+            }
+            let remaining_time = deadline.saturating_duration_since(Instant::now());
+            if remaining_time.is_zero() || !self.requests.has_running_request() {
+                break;
+            }
+            if let Some(event) = self
+                .requests
+                .receive_event(remaining_time.min(HEDGE_DELAY / 4))
+            {
+                self.handle_event(state, event)?;
             }
         }
         Ok(())
     }
 
-    fn has_abandoned_tip(&self) -> bool {
-        let mut entries = self.manifest.iter().flat_map(|manifest| &manifest.chains);
-        entries.any(|(&chain, entry)| self.committees.is_abandoned(chain, entry.tip.view))
+    fn handle_event(&mut self, state: &mut RoundState, event: Event) -> Result<(), BackupError> {
+        let (source_index, failure) = match event {
+            Event::TipsListed => return Ok(()),
+            Event::TipsFailed {
+                source_index,
+                cause,
+            } => (source_index, Some(cause)),
+            // A restore has undone the chain.
+            Event::Chain { chain, .. } if !self.chains.contains_key(&chain) => return Ok(()),
+            Event::Chain {
+                source_index,
+                chain,
+                response,
+            } => {
+                let failure = match response {
+                    Response::Frames {
+                        offered_height,
+                        result,
+                    } => {
+                        let refusal = match result {
+                            Ok(frames) => self.add_frames(chain, frames, state.now_ms)?,
+                            Err(cause) => Some((cause, None)),
+                        };
+                        // The source's tip shows whether a record explains the refusal.
+                        refusal.map(|(cause, conflict_height)| {
+                            (self.requests).request_tip(
+                                source_index,
+                                chain,
+                                offered_height,
+                                conflict_height,
+                                state.now_ms,
+                            );
+                            cause
+                        })
+                    }
+                    Response::Tip {
+                        conflict_height,
+                        result: Ok(tip),
+                    } => self.examine_tip(state, &tip, conflict_height)?,
+                    Response::Tip {
+                        result: Err(cause), ..
+                    } => Some(cause),
+                };
+                (
+                    source_index,
+                    failure.map(|cause| format!("chain={chain}: {cause}")),
+                )
+            }
+        };
+        let name = self.requests.get_source_name(source_index);
+        (state.failures).extend(failure.map(|cause| format!("{name}: {cause}")));
+        Ok(())
     }
 
-    /// Returns the entries of the last manifest, and block 0 of each chain that it lacks. A chain that a
-    /// configuration has added may have no block for long, and is left out until it `is_offered`.
-    fn list_entries(
+    /// Appends the blocks of `frames` that are after the tip. If it refuses some, it returns the cause, and
+    /// the height of the tip if they are on another branch.
+    fn add_frames(
         &mut self,
-        is_offered: impl Fn(ChainId) -> bool,
-    ) -> BTreeMap<ChainId, ChainEntry> {
-        let genesis = self.committees.genesis();
-        let mut entries =
-            (self.manifest().map(|manifest| manifest.chains.clone())).unwrap_or_default();
-        let has_started = |&chain: &ChainId| {
-            genesis.find_first_configuration(chain) == Some(0) || is_offered(chain)
-        };
-        for chain in genesis.list_chains().filter(has_started) {
-            entries.entry(chain).or_insert_with(|| {
-                let header = create_genesis_block(genesis, chain).block.header;
-                let point = Point::new(&header, BTreeMap::new());
-                self.cut_finder.add_point(chain, point.clone());
-                ChainEntry {
-                    tip: point.clone(),
-                    has_certified_tip: false,
-                    restore_point: point,
-                    frames: None,
+        chain: ChainId,
+        frames: Vec<Frame>,
+        now_ms: u64,
+    ) -> Result<Option<(String, Option<u64>)>, BackupError> {
+        let recorded = self
+            .chains
+            .get_mut(&chain)
+            .expect("the caller has checked the chain");
+        for frame in frames {
+            let tip = recorded.tip();
+            let frame = match frame.select_blocks_after(tip.height) {
+                Ok(None) => continue,
+                // The request is from before the return to an earlier increment.
+                Ok(Some(frame)) if frame.first_header().height > tip.height + 1 => break,
+                Ok(Some(frame)) => frame,
+                Err(cause) => return Ok(Some((cause, None))),
+            };
+            let (first, branch) = (
+                frame.first_header(),
+                self.branches.entry(chain).or_default(),
+            );
+            let has_conflict = first.parent != tip.digest;
+            if has_conflict
+                || frame
+                    .list_headers()
+                    .any(|header| branch.excludes_header(header, now_ms))
+            {
+                let cause = format!(
+                    "the certified blocks from height={} are on another branch than the backup",
+                    first.height
+                );
+                return Ok(Some((cause, has_conflict.then_some(tip.height))));
+            }
+            for header in frame.list_headers() {
+                match self
+                    .committees
+                    .genesis()
+                    .adopt_recorded_configuration(header)
+                {
+                    Err(ConfigurationError::Conflict { number }) => {
+                        return Err(BackupError::UndoneConfiguration { number });
+                    }
+                    Err(error) => return Ok(Some((error.to_string(), None))),
+                    Ok(()) => {}
                 }
+            }
+            for record in list_records(frame.last_header()) {
+                let branch = self.branches.entry(record.chain).or_default();
+                branch.observe_record(record, frame.last_header(), now_ms);
+            }
+            recorded.add_frame(frame, &mut self.cut_finder);
+        }
+        Ok(None)
+    }
+
+    /// Compares the stored tip with the certified `tip` of a source that has not extended it. Returns why
+    /// the backup cannot follow that source, if that is a fault.
+    fn examine_tip(
+        &mut self,
+        state: &mut RoundState,
+        tip: &Header,
+        conflict_height: Option<u64>,
+    ) -> Result<Option<String>, BackupError> {
+        let (chain, now_ms) = (tip.chain, state.now_ms);
+        if tip.compute_digest() == self.chains[&chain].tip().digest {
+            state.reached_chains.insert(chain);
+            return Ok(None);
+        }
+        let Some(stored) = self.load_tip_header(chain)? else {
+            (state.first_lost_views).insert(chain, self.chains[&chain].tip().view);
+            return Ok(None);
+        };
+        let has_conflict = conflict_height == Some(stored.height);
+        let is_replacement = tip.replaces_branch(&stored, has_conflict, now_ms);
+        let is_newer = tip.get_recency(now_ms) > stored.get_recency(now_ms);
+        let branch = self.branches.entry(chain).or_default();
+        let earlier_record = branch.record().cloned();
+        if is_replacement || is_newer {
+            branch.observe_tip(tip, now_ms);
+        }
+        state.has_new_record |= branch.record() != earlier_record.as_ref();
+        let is_current = branch.record() == tip.last_record();
+        if is_replacement && is_current {
+            if let Some(record) =
+                (stored.last_record()).filter(|_| !tip.abandons_view(stored.context.view))
+            {
+                branch.add_undone_record(record);
+                state.first_lost_views.insert(chain, record.first_view());
+            }
+        } else if branch.excludes_header(tip, now_ms)
+            || is_newer && !is_current && tip.last_record().is_some()
+        {
+            return Ok(Some("it has only an abandoned branch".to_owned()));
+        } else if is_newer {
+            state.lagging_chains.insert(chain);
+            let height = tip.height;
+            return Ok((height <= stored.height).then(|| {
+                format!(
+                    "the certified block at height={height} is on another branch than the backup"
+                )
+            }));
+        } else if tip.height <= stored.height {
+            state.reached_chains.insert(chain);
+        }
+        Ok(None)
+    }
+
+    fn has_lost_tip(&self, first_lost_views: &BTreeMap<ChainId, u64>) -> bool {
+        (self.chains.iter())
+            .any(|(&chain, recorded)| self.is_lost(chain, recorded.tip().view, first_lost_views))
+    }
+
+    /// Tells whether the stored block of `view` cannot be continued.
+    fn is_lost(
+        &self,
+        chain: ChainId,
+        view: u64,
+        first_lost_views: &BTreeMap<ChainId, u64>,
+    ) -> bool {
+        (first_lost_views.get(&chain)).is_some_and(|&first_view| view >= first_view)
+            || (self.branches.get(&chain)).is_some_and(|branch| branch.abandons_view(view))
+    }
+
+    /// Drops the new blocks, and continues the newest increment up to `sequence` that is readable and has no lost tip.
+    fn continue_increment(
+        &mut self,
+        mut sequence: Option<u64>,
+        mut first_lost_views: BTreeMap<ChainId, u64>,
+    ) -> Result<(), BackupError> {
+        loop {
+            self.manifest = self.find_continuable_manifest(sequence, &first_lost_views)?;
+            (self.chains, self.cut_finder) = Default::default();
+            if let Some(manifest) = &self.manifest {
+                manifest.load_key_changes(&self.directory, &self.committees)?;
+                for (&chain, entry) in manifest
+                    .chains
+                    .iter()
+                    .filter(|(_, entry)| entry.tip.height > 0)
+                {
+                    let recorded =
+                        RecordedChain::resume(chain, entry.clone(), &mut self.cut_finder);
+                    self.chains.insert(chain, recorded);
+                }
+            }
+            // The root's tip names the configuration.
+            let root = ChainId::Root;
+            if !self.chains.contains_key(&root) || self.load_tip_header(root)?.is_some() {
+                self.open_recorded_chains();
+                return Ok(());
+            }
+            first_lost_views.insert(root, self.chains[&root].tip().view);
+            sequence = self.manifest().map(|manifest| manifest.sequence);
+        }
+    }
+
+    fn find_continuable_manifest(
+        &self,
+        mut next_sequence: Option<u64>,
+        first_lost_views: &BTreeMap<ChainId, u64>,
+    ) -> Result<Option<Manifest>, BackupError> {
+        while let Some(sequence) = next_sequence {
+            match self.directory.read_manifest(sequence) {
+                Ok(manifest) => {
+                    let mut entries = manifest.chains.iter();
+                    if !entries.any(|(&chain, entry)| {
+                        self.is_lost(chain, entry.tip.view, first_lost_views)
+                    }) {
+                        return Ok(Some(manifest));
+                    }
+                    next_sequence = manifest.previous_sequence;
+                }
+                Err(error) if error.is_lost_file() => {
+                    tracing::warn!("the backup continues after an earlier increment: {error}");
+                    next_sequence = sequence.checked_sub(1);
+                }
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(None)
+    }
+
+    /// Returns the header of the tip of `chain`, or `None` if the file that holds it is lost.
+    fn load_tip_header(&mut self, chain: ChainId) -> Result<Option<Header>, BackupError> {
+        let recorded = self
+            .chains
+            .get_mut(&chain)
+            .expect("the caller has checked the chain");
+        if let (None, Some(manifest)) = (&recorded.tip_header, &self.manifest) {
+            let index = SpanIndex::new(self.directory.clone(), manifest.sequence, Some(chain));
+            let span = index.find_span(chain, recorded.tip().height);
+            match span.and_then(|span| self.directory.read_segments(&span)) {
+                Ok(segments) => {
+                    let block = segments
+                        .into_iter()
+                        .flat_map(|segment| segment.blocks)
+                        .last();
+                    recorded.tip_header = (block.map(|block| block.header))
+                        .filter(|header| header.compute_digest() == recorded.tip().digest);
+                }
+                Err(error)
+                    if error.is_lost_file()
+                        || matches!(error, BackupError::MissingBlock { .. }) =>
+                {
+                    tracing::warn!("the backup continues after an earlier increment: {error}");
+                }
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(recorded.tip_header.clone())
+    }
+
+    /// Returns the number of the last configuration that the root's tip has recorded.
+    fn get_configuration_number(&self) -> u64 {
+        let header = (self.chains.get(&ChainId::Root)).and_then(|root| root.tip_header.as_ref());
+        header.map_or(0, Header::configuration_number)
+    }
+
+    /// Starts each new chain of the recorded configurations at block 0.
+    fn open_recorded_chains(&mut self) {
+        let genesis = self.committees.genesis();
+        for chain in genesis.list_chains_at(self.get_configuration_number()) {
+            self.chains.entry(chain).or_insert_with(|| {
+                let header = create_genesis_block(genesis, chain).block.header;
+                RecordedChain::start(header, &mut self.cut_finder)
             });
         }
-        entries
     }
 
     /// After a restart, the tracker knows a stored change only once a new certificate has named it.
     fn list_key_changes(&self) -> Vec<KeyChange> {
-        let known = Vec::from_iter(
-            self.committees
-                .list_changes()
-                .into_iter()
-                .map(|known| known.change),
-        );
-        let stored = self
-            .manifest()
-            .map_or(&[][..], |manifest| &manifest.key_changes);
-        let select_longer = |chain| {
+        let known =
+            Vec::from_iter((self.committees.list_changes().into_iter()).map(|known| known.change));
+        let stored = (self.manifest()).map_or(&[][..], |manifest| &manifest.key_changes);
+        let select_longer = |&chain: &ChainId| {
             let [stored, known] = [stored, &known].map(|changes| {
                 Vec::from_iter(
                     changes
@@ -260,169 +502,43 @@ impl<'a> Recorder<'a> {
             });
             std::cmp::max_by_key(stored, known, Vec::len)
         };
-        self.committees
-            .genesis()
-            .list_chains()
-            .flat_map(select_longer)
-            .collect()
+        self.chains.keys().flat_map(select_longer).collect()
     }
 
-    fn write_increment(
-        &mut self,
-        mut chains: BTreeMap<ChainId, ChainEntry>,
-        frames: &BTreeMap<ChainId, NewFrames>,
-    ) -> Result<(), BackupError> {
-        for (chain, point) in self.cut_finder.advance_cut() {
-            chains
+    fn save_network(&mut self, key_changes: &[KeyChange]) -> Result<(), BackupError> {
+        (self.network_file).save(self.get_configuration_number(), key_changes)
+    }
+
+    /// Writes the new blocks, if the increment `is_required` or a restore point advances.
+    fn write_increment(&mut self, is_required: bool, now_ms: u64) -> Result<(), BackupError> {
+        let genesis = self.committees.genesis().clone();
+        let (mut chains, mut frames, mut has_advanced) = (BTreeMap::new(), BTreeMap::new(), false);
+        for (chain, point) in self.cut_finder.advance_cut(genesis.timing.epoch_ms, now_ms) {
+            let recorded = self
+                .chains
                 .get_mut(&chain)
-                .expect("the chain is listed")
-                .restore_point = point;
+                .expect("the cut has the same chains");
+            has_advanced |= recorded.entry.restore_point != point;
+            recorded.entry.restore_point = point;
+            // A chain that a configuration has added may have no block for long.
+            if recorded.tip().height > 0 || genesis.find_first_configuration(chain) == Some(0) {
+                chains.insert(chain, recorded.entry.clone());
+                frames.insert(chain, recorded.take_new_frames());
+            }
+        }
+        if !is_required && !has_advanced {
+            return Ok(());
         }
         let mut manifest = Manifest {
-            network_id: *self.committees.genesis().id(),
+            network_id: *genesis.id(),
             sequence: self.next_sequence,
             previous_sequence: self.manifest().map(|manifest| manifest.sequence),
             chains,
             key_changes: self.list_key_changes(),
         };
-        self.directory.write_increment(&mut manifest, frames)?;
+        self.save_network(&manifest.key_changes)?;
+        self.directory.write_increment(&mut manifest, &frames)?;
         (self.manifest, self.next_sequence) = (Some(manifest), self.next_sequence + 1);
         Ok(())
     }
-}
-
-impl Download {
-    fn new(chain: ChainId, tip: Point) -> Self {
-        Self {
-            chain,
-            tip,
-            frames: Vec::new(),
-            certified_points: Vec::new(),
-            records: Vec::new(),
-            failures: Vec::new(),
-        }
-    }
-
-    fn is_full(&self) -> bool {
-        self.frames.iter().map(Vec::len).sum::<usize>() >= MAX_CHAIN_BYTE_COUNT
-    }
-
-    /// Asks each source up to the height that it offers, the highest first.
-    fn fetch_from_sources(
-        &mut self,
-        committees: &CommitteeTracker,
-        mut offers: Vec<(&dyn FrameSource, u64)>,
-        now_ms: u64,
-    ) {
-        offers.sort_by_key(|&(_, height)| std::cmp::Reverse(height));
-        for (source, offered_height) in offers {
-            while self.tip.height < offered_height && !self.is_full() {
-                let end = offered_height.min(self.tip.height + WINDOW_HEIGHT_COUNT) + 1;
-                let result =
-                    fetch_window(source, self.chain, self.tip.height + 1..end).and_then(|frames| {
-                        frames
-                            .into_iter()
-                            .try_for_each(|frame| self.add_frame(committees, frame, now_ms))
-                    });
-                if let Err(cause) = result {
-                    (self.failures).push(format!(
-                        "{}: chain={}: {cause}",
-                        source.name(),
-                        self.chain
-                    ));
-                    break;
-                }
-            }
-        }
-    }
-
-    fn add_frame(
-        &mut self,
-        committees: &CommitteeTracker,
-        frame: Vec<Segment<Block>>,
-        now_ms: u64,
-    ) -> Result<(), String> {
-        let first_height = self.tip.height + 1;
-        let verified = verify_segments(frame, committees, self.chain, first_height, now_ms);
-        let verified = verified.map_err(|error| error.to_string())?.into_iter();
-        let segments = Vec::from_iter(verified.map(|segment| segment.into_inner()));
-        let mut headers = segments
-            .iter()
-            .flat_map(|segment| &segment.blocks)
-            .map(|block| &block.header);
-        let parent = headers.clone().next().map(|header| header.parent);
-        self.records = headers.next_back().map(list_records).unwrap_or_default();
-        if parent != Some(self.tip.digest) {
-            return Err(format!(
-                "the certified block at height={first_height} is on another branch than the backup"
-            ));
-        }
-        for block in segments.iter().flat_map(|segment| &segment.blocks) {
-            (committees
-                .genesis()
-                .adopt_recorded_configuration(&block.header))
-            .map_err(|error| error.to_string())?;
-        }
-        self.frames
-            .push(compress_frame(&segments).map_err(|error| error.to_string())?);
-        for segment in &segments {
-            let mut cited_heights = std::mem::take(&mut self.tip.cited_heights);
-            add_cited_heights(&mut cited_heights, &segment.blocks);
-            let last = segment
-                .blocks
-                .last()
-                .expect("a verified segment has a block");
-            self.tip = Point::new(&last.header, cited_heights);
-            if segment.descendants.is_empty() {
-                self.certified_points.push(self.tip.clone());
-            }
-        }
-        Ok(())
-    }
-}
-
-/// Returns the chain's own last record, and those of other chains that it has accepted.
-fn list_records(header: &Header) -> Vec<RecordSummary> {
-    let branches =
-        (header.extension.iter()).flat_map(|extension| &extension.recovery.cited_branches);
-    let accepted_records = branches.filter_map(|branch| branch.accepted_record.as_ref());
-    header
-        .last_record()
-        .into_iter()
-        .chain(accepted_records)
-        .cloned()
-        .collect()
-}
-
-/// Returns frames that start at the first of `heights`, oldest first.
-fn fetch_window(
-    source: &dyn FrameSource,
-    chain: ChainId,
-    mut heights: Range<u64>,
-) -> Result<Vec<Vec<Segment<Block>>>, String> {
-    let mut frames = Vec::new();
-    while !heights.is_empty() {
-        let frame = source.fetch_frame(chain, heights.clone())?;
-        let first_block = frame.first().and_then(|segment| segment.blocks.first());
-        heights.end = (first_block.map(|block| block.header.height))
-            .filter(|height| heights.contains(height))
-            .ok_or_else(|| format!("it lacks the block at height={}", heights.end - 1))?;
-        frames.push(frame);
-    }
-    frames.reverse();
-    Ok(frames)
-}
-
-/// Calls `convert` for each of `items` on a thread of its own.
-fn map_concurrently<T: Send, U: Send>(
-    items: impl IntoIterator<Item = T>,
-    convert: impl Fn(T) -> U + Sync,
-) -> Vec<U> {
-    thread::scope(|scope| {
-        let threads = Vec::from_iter(items.into_iter().map(|item| scope.spawn(|| convert(item))));
-        let results = threads.into_iter().map(thread::ScopedJoinHandle::join);
-        results
-            .map(|result| result.expect("a download does not panic"))
-            .collect()
-    })
 }

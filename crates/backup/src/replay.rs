@@ -2,9 +2,9 @@
 //!
 //! The files are not trusted. A snapshot must have the header of a certified block in the increments.
 
-use std::{collections::BTreeMap, fs};
+use std::{collections::BTreeMap, fs, ops::Range};
 
-use shardnote_history::verify_segments;
+use shardnote_history::{slice_segment, verify_segments};
 use shardnote_ledger::{
     ChainState, LedgerError, ReadError, StateReader, StateWrites, create_genesis_block,
     execute_block, execute_pruned_block, list_checkpoint_entries,
@@ -21,17 +21,21 @@ use shardnote_store::{Durability, FjallStore, Store, StoreError, Table, WriteBat
 use crate::{
     BackupDirectory, BackupError, Manifest, Point,
     cut::add_cited_heights,
-    snapshot::{Snapshot, write_snapshot},
+    increment::Span,
+    snapshot::{Snapshot, SnapshotIndex, write_snapshot},
+    spans::SpanIndex,
 };
 
 /// Receives consecutive verified segments.
 pub type SegmentSink<'a> = &'a mut dyn FnMut(&[Segment<Block>]) -> Result<(), StoreError>;
 
 /// A backup as of one increment.
-pub struct Backup<'a> {
-    directory: BackupDirectory,
-    committees: &'a CommitteeTracker,
+pub struct Backup {
+    pub(crate) directory: BackupDirectory,
+    pub(crate) committees: CommitteeTracker,
     manifest: Manifest,
+    /// Those of all chains, as far back as a call has needed them.
+    spans: SpanIndex,
     /// The Unix time, which decides how young a pruned block may be.
     now_ms: u64,
 }
@@ -47,13 +51,6 @@ pub struct RestoredChain {
     pub damage: Vec<BackupError>,
 }
 
-/// The heights of one chain in one increment.
-struct Span {
-    sequence: u64,
-    first_height: u64,
-    last_height: u64,
-}
-
 struct StoreEntries<'a>(&'a dyn Store);
 
 impl StateReader for StoreEntries<'_> {
@@ -63,7 +60,7 @@ impl StateReader for StoreEntries<'_> {
 }
 
 impl Manifest {
-    /// Checks the network, and gives `committees` the key changes, whose approvals it verifies.
+    /// Checks the network, and gives `committees` the key changes of its chains, whose approvals it verifies.
     pub(crate) fn load_key_changes(
         &self,
         directory: &BackupDirectory,
@@ -73,12 +70,15 @@ impl Manifest {
             let network_id = self.network_id;
             return Err(BackupError::OtherNetwork { network_id });
         }
-        let is_unknown = |chain: &&ChainId| committees.genesis().get_committee(**chain).is_none();
-        if let Some(&chain) = self.chains.keys().find(is_unknown) {
-            return Err(BackupError::UnknownChain { chain });
-        }
         let path = directory.get_increment_path(self.sequence);
-        for changes in self.key_changes.chunk_by(|a, b| a.chain == b.chain) {
+        let chain_changes =
+            (self.key_changes.chunk_by(|a, b| a.chain == b.chain)).filter(|changes| {
+                committees
+                    .genesis()
+                    .get_committee(changes[0].chain)
+                    .is_some()
+            });
+        for changes in chain_changes {
             (changes.chunks(MAX_KEY_CHANGE_PAGE_SIZE))
                 .try_fold(None, |previous, page| {
                     committees.add_candidates(page[0].chain, previous, page)
@@ -89,11 +89,11 @@ impl Manifest {
     }
 }
 
-impl<'a> Backup<'a> {
+impl Backup {
     /// Opens the increment with `sequence`, or else the newest one.
     pub fn open(
         directory: BackupDirectory,
-        committees: &'a CommitteeTracker,
+        committees: &CommitteeTracker,
         sequence: Option<u64>,
         now_ms: u64,
     ) -> Result<Self, BackupError> {
@@ -103,9 +103,15 @@ impl<'a> Backup<'a> {
         };
         let manifest = directory.read_manifest(sequence)?;
         manifest.load_key_changes(&directory, committees)?;
+        let is_unknown = |chain: &&ChainId| committees.genesis().get_committee(**chain).is_none();
+        if let Some(&chain) = manifest.chains.keys().find(is_unknown) {
+            return Err(BackupError::UnknownChain { chain });
+        }
         Ok(Self {
+            spans: SpanIndex::new(directory.clone(), sequence, None),
             directory,
-            committees,
+            // An earlier increment may hold blocks that a record has abandoned.
+            committees: committees.without_records(),
             manifest,
             now_ms,
         })
@@ -144,9 +150,10 @@ impl<'a> Backup<'a> {
         let chain = ChainId::Root;
         let height =
             (self.manifest.chains.get(&chain)).map_or(0, |entry| entry.restore_point.height);
-        let span = (self.list_spans(chain, &mut Vec::new()).into_iter())
-            .find(|span| (span.first_height..=span.last_height).contains(&height))
-            .ok_or(BackupError::NoBlock { chain })?;
+        if height == 0 {
+            return Err(BackupError::NoBlock { chain });
+        }
+        let span = self.spans.find_span(chain, height)?;
         let segments = self.read_span(chain, &span)?;
         (segments.iter().flat_map(|segment| &segment.blocks))
             .find(|block| block.header.height == height)
@@ -154,8 +161,28 @@ impl<'a> Backup<'a> {
             .ok_or(BackupError::MissingBlock { chain, height })
     }
 
+    /// Returns the blocks of `heights` that are in one increment with the last of them, as far as the
+    /// chain's tip. The result is empty if the backup has never had that block.
+    pub fn read_frame(
+        &self,
+        chain: ChainId,
+        heights: Range<u64>,
+    ) -> Result<Vec<Segment<Block>>, BackupError> {
+        let tip_height = (self.manifest.chains.get(&chain)).map_or(0, |entry| entry.tip.height);
+        let Some(height) =
+            (heights.clone().last()).filter(|height| (1..=tip_height).contains(height))
+        else {
+            return Ok(Vec::new());
+        };
+        let segments = self.read_span(chain, &self.spans.find_span(chain, height)?)?;
+        let slices = segments
+            .iter()
+            .map(|segment| slice_segment(segment, &heights));
+        Ok(slices.flatten().collect())
+    }
+
     /// Fills the empty `store` with the entries of `chain` at its restore point. A `history` receives all
-    /// blocks up to it; without one, the blocks before the snapshot are not read.
+    /// blocks up to it; without one, the increments before the snapshot are not read.
     pub fn restore_chain(
         &self,
         chain: ChainId,
@@ -178,9 +205,13 @@ impl<'a> Backup<'a> {
         .filter(|point| point.height > 0)
         .ok_or(BackupError::NoBlock { chain })?;
         let mut damage = Vec::new();
-        let spans = self.list_spans(chain, &mut damage);
-        let mut state = self.load_start_state(chain, &spans, store, &mut damage)?;
+        let own_index = SpanIndex::new(self.directory.clone(), self.manifest.sequence, Some(chain));
+        // The spans of all chains since the genesis would not fit in memory.
+        let index = history.as_ref().map_or(&self.spans, |_| &own_index);
+        let mut state = self.load_start_state(chain, index, store, &mut damage)?;
         let (start_height, mut certificate) = (state.header.height, None);
+        let first_height = history.as_ref().map_or(start_height, |_| 0);
+        let spans = index.list_spans(chain, first_height, &mut damage);
         for span in spans
             .iter()
             .filter(|span| span.first_height <= point.height)
@@ -230,7 +261,15 @@ impl<'a> Backup<'a> {
     /// than `interval_ms` older. Deletes the snapshots that this replaces. A [`crate::Recorder`] must be open.
     pub fn update_snapshot(&self, chain: ChainId, interval_ms: u64) -> Result<(), BackupError> {
         let point = &self.manifest.chains[&chain].restore_point;
+        let mut index = match self.directory.read_snapshot_index() {
+            Err(error) if error.is_lost_file() => SnapshotIndex::new(),
+            result => result?,
+        };
         let mut heights = self.directory.list_snapshot_heights(chain)?;
+        if !index.contains_key(&chain) {
+            index.insert(chain, heights.clone());
+            self.directory.write_snapshot_index(&index)?;
+        }
         heights.retain(|&height| height <= point.height);
         let newest = (heights.last())
             .and_then(|&height| Snapshot::open(&self.directory, chain, height).ok());
@@ -244,7 +283,10 @@ impl<'a> Backup<'a> {
         let restored = self.restore_chain(chain, &store, None)?;
         write_snapshot(&self.directory, &restored.state, &store)?;
         // The older one stands in for the new one if that is damaged.
-        let kept_heights = [restored.start_height, point.height];
+        let mut kept_heights = vec![restored.start_height, point.height];
+        kept_heights.retain(|&height| height > 0);
+        index.insert(chain, kept_heights.clone());
+        self.directory.write_snapshot_index(&index)?;
         for height in self.directory.list_snapshot_heights(chain)? {
             let path = self.directory.get_snapshot_path(chain, height);
             if !kept_heights.contains(&height) {
@@ -254,43 +296,16 @@ impl<'a> Backup<'a> {
         Ok(())
     }
 
-    /// Returns the spans of `chain` in ascending order. An unreadable manifest leaves a gap.
-    fn list_spans(&self, chain: ChainId, damage: &mut Vec<BackupError>) -> Vec<Span> {
-        let (mut spans, mut next_sequence) = (Vec::new(), Some(self.manifest.sequence));
-        while let Some(sequence) = next_sequence {
-            match self.directory.read_manifest(sequence) {
-                Ok(manifest) => {
-                    next_sequence = manifest.previous_sequence;
-                    let entry = manifest.chains.get(&chain);
-                    spans.extend(entry.and_then(|entry| entry.frames).map(|frames| Span {
-                        sequence,
-                        first_height: frames.first_height,
-                        last_height: manifest.chains[&chain].tip.height,
-                    }));
-                }
-                Err(error) => {
-                    damage.push(error);
-                    next_sequence = sequence.checked_sub(1);
-                }
-            }
-        }
-        // Only the guess after an unreadable manifest can reach abandoned blocks, which overlap later ones.
-        let mut end = u64::MAX;
-        spans.retain(|span| {
-            let is_below = span.last_height < end;
-            end = end.min(span.first_height);
-            is_below
-        });
-        spans.reverse();
-        spans
-    }
-
-    fn read_span(&self, chain: ChainId, span: &Span) -> Result<Vec<Segment<Block>>, BackupError> {
-        let segments = self.directory.read_segments(span.sequence, chain)?;
+    pub(crate) fn read_span(
+        &self,
+        chain: ChainId,
+        span: &Span,
+    ) -> Result<Vec<Segment<Block>>, BackupError> {
+        let segments = self.directory.read_segments(span)?;
         let path = self.directory.get_increment_path(span.sequence);
         let verified = verify_segments(
             segments,
-            self.committees,
+            &self.committees,
             chain,
             span.first_height,
             self.now_ms,
@@ -306,7 +321,7 @@ impl<'a> Backup<'a> {
     fn load_start_state(
         &self,
         chain: ChainId,
-        spans: &[Span],
+        spans: &SpanIndex,
         store: &dyn Store,
         damage: &mut Vec<BackupError>,
     ) -> Result<ChainState, BackupError> {
@@ -317,6 +332,8 @@ impl<'a> Backup<'a> {
                 Ok(Some(state)) => return Ok(state),
                 Ok(None) => {}
                 Err(error @ BackupError::Store(_)) => return Err(error),
+                // A running backup has replaced the snapshot.
+                Err(_) if !self.directory.get_snapshot_path(chain, height).exists() => {}
                 Err(error) => {
                     damage.push(error);
                     store.clear_table(Table::State)?;
@@ -343,15 +360,11 @@ impl<'a> Backup<'a> {
         &self,
         chain: ChainId,
         height: u64,
-        spans: &[Span],
+        spans: &SpanIndex,
         store: &dyn Store,
     ) -> Result<Option<ChainState>, BackupError> {
         let snapshot = Snapshot::open(&self.directory, chain, height)?;
-        let span = (spans
-            .iter()
-            .find(|span| (span.first_height..=span.last_height).contains(&height)))
-        .ok_or(BackupError::MissingBlock { chain, height })?;
-        let segments = self.read_span(chain, span)?;
+        let segments = self.read_span(chain, &spans.find_span(chain, height)?)?;
         let mut blocks = segments.iter().flat_map(|segment| &segment.blocks);
         let is_certified = blocks.any(|block| block.header == snapshot.state.header);
         is_certified

@@ -1,6 +1,8 @@
 //! The file of one snapshot: a record with the chain's state, records of entries, and an empty one.
+//! Also the index, which lists the snapshots so that a missing one is noticed.
 
 use std::{
+    collections::BTreeMap,
     fs::File,
     io::{self, BufReader},
     path::PathBuf,
@@ -8,7 +10,7 @@ use std::{
 
 use shardnote_ledger::{ChainState, EntriesHash};
 use shardnote_protocol::chain::ChainId;
-use shardnote_store::{Entry, Store, Table};
+use shardnote_store::{Entry, Store, StoreError, Table};
 
 use crate::{
     BackupDirectory, BackupError,
@@ -16,6 +18,9 @@ use crate::{
 };
 
 const RECORD_ENTRY_COUNT: usize = 16 << 10;
+
+/// The heights of each chain's snapshots.
+pub(crate) type SnapshotIndex = BTreeMap<ChainId, Vec<u64>>;
 
 /// A snapshot whose entries are not read yet.
 pub(crate) struct Snapshot {
@@ -47,7 +52,23 @@ impl Snapshot {
     }
 
     /// Rule BLOCK-4: loads the entries into the empty `store`, and fails unless the state commits to them.
-    pub fn load_entries(mut self, store: &dyn Store) -> Result<ChainState, BackupError> {
+    pub fn load_entries(self, store: &dyn Store) -> Result<ChainState, BackupError> {
+        self.read_entries(|entries| store.ingest(Table::State, entries))
+    }
+
+    /// Like [`Self::load_entries`], but keeps no entry.
+    pub fn check_entries(self) -> Result<(), BackupError> {
+        let result = self.read_entries(|entries| {
+            entries.for_each(drop);
+            Ok(())
+        });
+        result.map(drop)
+    }
+
+    fn read_entries(
+        mut self,
+        consume_entries: impl FnOnce(&mut dyn Iterator<Item = Entry>) -> Result<(), StoreError>,
+    ) -> Result<ChainState, BackupError> {
         let (mut hash, mut read_error) = (EntriesHash::default(), None);
         let records = std::iter::from_fn(|| {
             let result = read_record::<Vec<Entry>>(&mut self.reader);
@@ -56,7 +77,7 @@ impl Snapshot {
         let mut entries = (records.take_while(|entries| !entries.is_empty()).flatten())
             .inspect(|(key, value)| hash.add_entry(key, value))
             .fuse();
-        store.ingest(Table::State, &mut entries)?;
+        consume_entries(&mut entries)?;
         drop(entries);
         match read_error {
             Some(error) => Err(BackupError::from_io(&self.path)(error)),
@@ -88,4 +109,25 @@ pub(crate) fn write_snapshot(
             }
         }
     })
+}
+
+impl BackupDirectory {
+    /// The index is empty until a release that writes one has updated the snapshots.
+    pub(crate) fn read_snapshot_index(&self) -> Result<SnapshotIndex, BackupError> {
+        let path = self.get_snapshot_index_path();
+        match File::open(&path).and_then(|mut file| read_record(&mut file)) {
+            Err(cause) if cause.kind() == io::ErrorKind::NotFound => Ok(SnapshotIndex::new()),
+            result => result.map_err(BackupError::from_io(&path)),
+        }
+    }
+
+    pub(crate) fn write_snapshot_index(&self, index: &SnapshotIndex) -> Result<(), BackupError> {
+        self.publish_file(&self.get_snapshot_index_path(), |file| {
+            file.write_all(&encode_record(index))
+        })
+    }
+
+    fn get_snapshot_index_path(&self) -> PathBuf {
+        self.0.join("snapshots.index")
+    }
 }

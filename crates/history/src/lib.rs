@@ -43,5 +43,5 @@ pub use maintenance::run_maintenance;
 pub use memory_files::MemoryFiles;
 pub use migration::{copy_archive, decode_pack, migrate_archive};
 pub use ranking::SourceRanking;
-pub use segments::{SEGMENT_LIMIT, verify_segments};
+pub use segments::{SEGMENT_LIMIT, slice_segment, verify_segments};
 pub use writes::InsertError;

@@ -63,10 +63,7 @@ pub(crate) fn get_heights(segments: &[Segment<Block>]) -> Range<u64> {
 }
 
 /// Returns the blocks of `segment` at `heights`, if it has any. Its later blocks become descendants.
-pub(crate) fn slice_segment(
-    segment: &Segment<Block>,
-    heights: &Range<u64>,
-) -> Option<Segment<Block>> {
+pub fn slice_segment(segment: &Segment<Block>, heights: &Range<u64>) -> Option<Segment<Block>> {
     let [start, end] = [heights.start, heights.end]
         .map(|height| (segment.blocks).partition_point(|block| block.header.height < height));
     let later_headers = segment.blocks[end..].iter().map(|block| &block.header);

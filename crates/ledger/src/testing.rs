@@ -156,6 +156,24 @@ impl TestLedger {
         Ok(())
     }
 
+    /// Applies a record on every chain, as a restore from a backup does. `nonce` distinguishes the records
+    /// of two restores.
+    pub fn restore_chains(&mut self, nonce: u64) {
+        let mut root_record = None;
+        for chain in Vec::from_iter(self.chains.keys().copied()) {
+            let step_count = self.chains[&chain].state.header.context.view / FIRST_VIEW_STEP + 1;
+            let is_shard = matches!(chain, ChainId::Shard(_));
+            let record = RecoveryRecord {
+                nonces: std::array::from_fn(|_| nonce),
+                inherited_records: Vec::from_iter(root_record.clone().filter(|_| is_shard)),
+                ..self.create_record(chain, step_count).record
+            };
+            self.apply_record(&record)
+                .expect("all chains are at one cut");
+            root_record.get_or_insert(record.summarize());
+        }
+    }
+
     /// Finalizes a block of `chain` that accepts `signed`.
     pub fn accept_record(
         &mut self,

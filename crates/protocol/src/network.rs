@@ -9,7 +9,7 @@ use crate::{
     certificate::CertificateError,
     chain::ChainId,
     configuration::{Configuration, ConfigurationError},
-    genesis::{Genesis, NetworkKind},
+    genesis::{Genesis, GenesisParameters, NetworkKind},
     key_change::{KeyChange, Seats},
     operator::{Operator, OperatorError, validate_operators},
     signature::PublicKey,
@@ -186,6 +186,49 @@ impl Network {
         self.format_version = NETWORK_FILE_VERSION;
         self.operators = operators;
         self.append_operator_urls();
+        Ok(())
+    }
+
+    /// Returns a copy with a genesis of its own, which has only the configurations up to `max_number`.
+    pub fn limit_configurations(&self, max_number: u64) -> Self {
+        let genesis = Genesis::try_from(GenesisParameters::clone(&self.genesis))
+            .expect("the parameters are those of a valid genesis");
+        let configurations = (self.genesis.list_configurations())
+            .take_while(|configuration| configuration.number <= max_number);
+        (genesis.restore_configurations(configurations))
+            .expect("the same genesis has adopted these configurations");
+        let mut network = Self {
+            genesis: Arc::new(genesis),
+            ..self.clone()
+        };
+        (network.key_changes)
+            .retain(|change| network.genesis.get_committee(change.chain).is_some());
+        network
+    }
+
+    /// Replaces the key changes of all chains. The ledger records no address, so a new key without an
+    /// endpoint takes that of its seat.
+    pub fn set_key_changes(&mut self, key_changes: Vec<KeyChange>) -> Result<(), CertificateError> {
+        let mut new_endpoints = Vec::new();
+        for chain in self.genesis.list_chains() {
+            let new_keys = Seats::new(&self.genesis, chain, &key_changes)?.members;
+            for (old_key, public_key) in self.get_seats(chain)?.members.into_iter().zip(new_keys) {
+                if let (Some(endpoint), None) =
+                    (self.find_endpoint(old_key), self.find_endpoint(public_key))
+                {
+                    let endpoint = NodeEndpoint {
+                        public_key,
+                        ..endpoint.clone()
+                    };
+                    new_endpoints.push((old_key, endpoint));
+                }
+            }
+        }
+        for (old_key, endpoint) in new_endpoints {
+            self.nodes.retain(|node| node.public_key != old_key);
+            self.nodes.push(endpoint);
+        }
+        (self.key_changes, self.format_version) = (key_changes, NETWORK_FILE_VERSION);
         Ok(())
     }
 

@@ -4,6 +4,7 @@
 //! with an empty child of the base in that view, and the views between the two are *abandoned*.
 
 mod acceptance;
+mod branches;
 
 use std::{fmt, ops::Range};
 

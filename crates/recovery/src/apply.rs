@@ -1,11 +1,11 @@
 //! Takes a signed record to the citing chains, and then certifies its block.
 
 use futures::future::join_all;
-use shardnote_api::recovery::{Proposal, RecoveryRequest, RecoveryResponse};
+use shardnote_api::recovery::{Proposal, RecoveryRequest, RecoveryResponse, SeatStatus};
 use shardnote_protocol::{
     certificate::{HeaderProof, Linked, Segment},
     chain::ChainId,
-    genesis::QUORUM_SIZE,
+    genesis::{QUORUM_SIZE, WEAK_QUORUM_SIZE},
     recovery::{Acceptance, RecoveryRecord, SignedRecord, list_citing_chains},
 };
 
@@ -46,8 +46,8 @@ impl<E: Endpoints> Coordinator<'_, E> {
         Ok(SignedRecord { record, approval })
     }
 
-    /// Runs the steps that remain after the signatures, and returns the chain's height once it has a
-    /// block after the record's. For the root, `stopped_records` are those of the other stopped chains.
+    /// Runs the steps that remain after the signatures, and returns the chain's height once 7 nodes
+    /// vote and its head has advanced. For the root, `stopped_records` are those of the other stopped chains.
     pub async fn apply_record(
         &self,
         proposal: &Proposal,
@@ -56,20 +56,62 @@ impl<E: Endpoints> Coordinator<'_, E> {
         let (record, chain) = (&proposal.record, proposal.record.chain);
         // A node drops its signature once it has applied the record, so one status must answer both questions.
         let statuses = self.fetch_statuses(chain).await;
-        if statuses.find_applied_head(record).is_none() {
+        let applied_view =
+            (statuses.find_applied_head(record)).map(|head| head.header.context.view);
+        if applied_view.is_none() {
             let signed = self.assemble_approvals(record, &statuses)?;
             let acceptance = self.wait_for_acceptance(signed, stopped_records).await?;
             self.certify_record_block(proposal, acceptance).await?;
         }
+        let start_view = applied_view.unwrap_or(record.first_view());
+        self.wait_for_head(chain, Some(record), start_view).await
+    }
+
+    /// Returns the height of `chain` once 7 nodes vote, and its head has advanced during this call.
+    pub async fn wait_for_progress(&self, chain: ChainId) -> Result<u64, RecoveryError> {
+        let statuses = self.fetch_statuses(chain).await;
+        let start_view = (statuses.find_newest_head()).map_or(0, |head| head.header.context.view);
+        self.wait_for_head(chain, None, start_view).await
+    }
+
+    /// Returns the height of `chain` once 7 nodes vote, and its head is after `start_view`. That head must
+    /// name `record`, if there is one.
+    async fn wait_for_head(
+        &self,
+        chain: ChainId,
+        record: Option<&RecoveryRecord>,
+        start_view: u64,
+    ) -> Result<u64, RecoveryError> {
+        let mut lost_log_count = 0;
         for _ in 0..self.max_poll_count {
-            if let Some(head) = self.fetch_statuses(chain).await.find_applied_head(record)
-                && head.header.context.view > record.first_view()
-            {
-                return Ok(head.header.height);
+            let statuses = self.fetch_statuses(chain).await;
+            let count_nodes = |predicate: fn(&SeatStatus) -> bool| {
+                statuses
+                    .list_answers()
+                    .filter(|(_, status)| predicate(status))
+                    .count()
+            };
+            let head = record.map_or(statuses.find_newest_head(), |record| {
+                statuses.find_applied_head(record)
+            });
+            if let Some(header) = head.map(|head| &head.header) {
+                if header.context.view > start_view
+                    && count_nodes(|status| status.is_voting) >= QUORUM_SIZE
+                {
+                    return Ok(header.height);
+                }
+                lost_log_count =
+                    count_nodes(|status| status.has_lost_votes && status.signed_record.is_none());
             }
             self.endpoints.sleep_one_epoch().await;
         }
-        Err(RecoveryError::NotResumed { chain })
+        Err(match lost_log_count {
+            WEAK_QUORUM_SIZE.. => RecoveryError::LostLogs {
+                chain,
+                lost_log_count,
+            },
+            _ => RecoveryError::NotResumed { chain },
+        })
     }
 
     /// Tells whether `record` is the last one of its chain.

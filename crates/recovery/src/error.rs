@@ -87,9 +87,16 @@ pub enum RecoveryError {
         refusals: Vec<String>,
     },
     #[error(
-        "the record is applied, but chain={chain} has no later block yet. {QUORUM_SIZE} nodes with intact logs, such as its signers, must run"
+        "chain={chain} makes no new block. {QUORUM_SIZE} nodes with intact logs, such as the signers of its record, must run"
     )]
     NotResumed { chain: ChainId },
+    #[error(
+        "chain={chain} is stopped, because lost_log_count={lost_log_count} nodes have lost their logs since its last record. Propose again"
+    )]
+    LostLogs {
+        chain: ChainId,
+        lost_log_count: usize,
+    },
 }
 
 fn join_items(items: impl IntoIterator<Item = impl Display>) -> String {

@@ -111,6 +111,64 @@ fn restarts_after_a_record_has_abandoned_a_verified_block() {
     );
 }
 
+/// Returns `base` after a restore at the time of `abandoned`, and after `epoch_count` further epochs.
+fn restore_ledger(
+    base: &TestLedger,
+    abandoned: &TestLedger,
+    nonce: u64,
+    epoch_count: u64,
+) -> TestLedger {
+    let mut ledger = base.clone();
+    ledger.now_ms = abandoned.now_ms;
+    ledger.restore_chains(nonce);
+    (0..epoch_count).for_each(|_| ledger.advance_epoch(&[]));
+    ledger
+}
+
+fn has_tips(report: &AuditReport, ledger: &TestLedger) -> bool {
+    let mut chains = report.chains.iter();
+    report.is_ok()
+        && chains.all(|chain| chain.height == ledger.chains[&chain.chain].state.header.height)
+}
+
+/// Rule RESTART-4: each restored branch is shorter or longer than the verified one, and has its first views.
+#[test]
+fn resumes_after_each_of_several_restores_beside_a_source_with_the_abandoned_branch() {
+    let (base, store) = (create_ledger(), MemoryStore::default());
+    let mut ledger = base.clone();
+    (0..6).for_each(|_| ledger.advance_epoch(&[]));
+    assert!(resume_audit(&ledger, &store).is_ok());
+    for (nonce, epoch_count) in (1..).zip([3, 1, 5]) {
+        let stale = create_source(&ledger);
+        ledger = restore_ledger(&base, &ledger, nonce, epoch_count);
+        let sources = [&create_source(&ledger), &stale];
+        let report = audit_into_store(&sources, ledger.now_ms, &[], &store).unwrap();
+        assert!(
+            has_tips(&report, &ledger),
+            "nonce={nonce} report={report:?}"
+        );
+        assert!(
+            list_records(report)
+                .iter()
+                .all(|record| record.nonces[0] == nonce)
+        );
+    }
+}
+
+#[test]
+fn a_follower_restarts_after_a_restore_whose_branch_is_shorter() {
+    let base = create_ledger();
+    let ledger = restore_ledger(&base, &base, 1, 4);
+    let next_ledger = restore_ledger(&base, &ledger, 2, 1);
+    let report = follow_change(&ledger, &next_ledger, |report| {
+        has_tips(report, &next_ledger)
+    });
+    let nonces = list_records(report)
+        .into_iter()
+        .map(|record| record.nonces[0]);
+    assert!(nonces.eq([2; 5]));
+}
+
 /// A source whose ledger the test replaces.
 struct LiveSource(RwLock<LedgerSource>);
 

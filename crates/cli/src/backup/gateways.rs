@@ -3,8 +3,8 @@
 use std::{collections::BTreeMap, ops::Range, path::Path, time::Duration};
 
 use anyhow::{Result, bail, ensure};
-use shardnote_api::{GatewayClient, MAX_FILE_CHUNK_BYTES};
-use shardnote_backup::FrameSource;
+use shardnote_api::{ChainTip, GatewayClient, MAX_FILE_CHUNK_BYTES};
+use shardnote_backup::{ClaimedTip, FrameSource};
 use shardnote_command::files::{create_directory, write_bytes};
 use shardnote_proof::{KEY_DIRECTORY_NAME, get_key_path};
 use shardnote_protocol::{
@@ -15,7 +15,7 @@ use tokio::runtime::Handle;
 
 use crate::connection::Connection;
 
-/// A silent gateway delays an increment by this long.
+/// A silent gateway fails after this long.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// A gateway whose requests block the calling thread.
@@ -74,10 +74,24 @@ impl FrameSource for BlockingGateway {
         &self.url
     }
 
-    fn fetch_tip_heights(&self) -> Result<BTreeMap<ChainId, u64>, String> {
+    fn fetch_tips(&self) -> Result<BTreeMap<ChainId, ClaimedTip>, String> {
         let tips = self.runtime.block_on(self.client.list_chain_tips());
         let tips = tips.map_err(|error| error.to_string())?.into_iter();
-        Ok(tips.map(|tip| (tip.chain, tip.height)).collect())
+        let convert_tip = |ChainTip {
+                               chain,
+                               height,
+                               timestamp_ms,
+                               ..
+                           }| {
+            (
+                chain,
+                ClaimedTip {
+                    height,
+                    timestamp_ms,
+                },
+            )
+        };
+        Ok(tips.map(convert_tip).collect())
     }
 
     fn fetch_frame(
@@ -102,13 +116,18 @@ pub fn list_missing_keys(directory: &Path, genesis: &Genesis) -> Vec<Shape> {
 /// Downloads the proving keys that the backup lacks. Without them, nobody could pay after a restore.
 pub fn save_proving_keys(
     directory: &Path,
-    genesis: &Genesis,
-    gateways: &[BlockingGateway],
+    network: &Network,
+    connection: &Connection,
 ) -> Result<()> {
+    let (genesis, committees) = (
+        &network.genesis,
+        CommitteeTracker::new(network.genesis.clone(), &[]),
+    );
     let key_directory = directory.join(KEY_DIRECTORY_NAME);
     create_directory(&key_directory)?;
     for shape in list_missing_keys(directory, genesis) {
         let (path, mut failures) = (get_key_path(&key_directory, shape), Vec::new());
+        let gateways = BlockingGateway::list_for_network(network, &committees, connection)?;
         let contents = gateways.iter().find_map(|gateway| {
             let result = gateway.download_proving_key(genesis, shape);
             result

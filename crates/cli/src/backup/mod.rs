@@ -8,8 +8,9 @@ mod verify;
 use anyhow::Result;
 use clap::{Args, Subcommand};
 use serde_json::{Value, json};
-use shardnote_backup::Manifest;
+use shardnote_backup::{Backup, BackupDirectory, Manifest};
 use shardnote_command::{get_unix_time_ms, output::Report};
+use shardnote_protocol::{committee_tracker::CommitteeTracker, network::Network};
 
 pub use self::restore::RestoreCommand;
 
@@ -37,6 +38,21 @@ impl BackupCommand {
             None => self.record.run(),
         }
     }
+}
+
+/// Opens the increment with `sequence`, or else the newest one.
+pub(crate) fn open_backup(
+    directory: BackupDirectory,
+    network: &Network,
+    sequence: Option<u64>,
+) -> Result<Backup> {
+    let committees = CommitteeTracker::new(network.genesis.clone(), &network.key_changes);
+    Ok(Backup::open(
+        directory,
+        &committees,
+        sequence,
+        get_unix_time_ms(),
+    )?)
 }
 
 /// Returns the fields and the sentence by which the commands show what a backup restores.

@@ -3,6 +3,7 @@
 use std::{
     collections::BTreeMap,
     net::SocketAddr,
+    panic::{AssertUnwindSafe, catch_unwind},
     path::PathBuf,
     sync::{
         Arc,
@@ -12,7 +13,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use axum::{Router, http::header::CONTENT_TYPE, routing::get};
 use clap::Args;
 use prometheus_client::{encoding::text::encode, metrics::gauge::ConstGauge, registry::Registry};
@@ -20,15 +21,16 @@ use shardnote_api::{
     health::METRICS_CONTENT_TYPE,
     server::{ServerOptions, serve_router},
 };
-use shardnote_backup::{Backup, BackupDirectory, FrameSource, Manifest, Recorder, Round};
+use shardnote_backup::{
+    Backup, BackupDirectory, BackupError, FrameSource, Manifest, Recorder, Round,
+};
 use shardnote_command::{
     block_on,
-    files::{create_empty_directory, read_network, write_toml},
+    files::{create_empty_directory, read_network},
     get_unix_time_ms,
     output::Report,
     wait_for_signal,
 };
-use shardnote_devnet::NETWORK_FILE_NAME;
 use shardnote_proof::KEY_DIRECTORY_NAME;
 use shardnote_protocol::{chain::ChainId, committee_tracker::CommitteeTracker, network::Network};
 use tokio::{net::TcpListener, task::spawn_blocking};
@@ -36,15 +38,22 @@ use tokio::{net::TcpListener, task::spawn_blocking};
 use super::{
     describe_manifest,
     gateways::{BlockingGateway, save_proving_keys},
+    open_backup,
 };
 use crate::connection::Connection;
 
-/// With an idle chain's epoch and a silent gateway's timeout, a restore then loses at most 6 s, which leaves 4 s for
-/// slow downloads and writes.
+/// With `ROUND_TIMEOUT` and the 3 epochs that a batch may wait for its seal, a restore then loses at most 7.5 s, which
+/// leaves 2.5 s for slow writes.
 const INCREMENT_INTERVAL: Duration = Duration::from_secs(3);
+/// How long an increment waits for slow or silent gateways.
+const ROUND_TIMEOUT: Duration = Duration::from_millis(1500);
+/// The least time between two warnings about gateways.
+const WARNING_INTERVAL: Duration = Duration::from_secs(60);
 const SNAPSHOT_CHECK_INTERVAL: Duration = Duration::from_secs(60);
 /// How long a backup without `--follow` waits for its restore points to advance.
 const STALL_TIMEOUT_EPOCH_COUNT: u32 = 15;
+/// Replaces that timeout while a gateway is sending blocks.
+const DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(600);
 
 /// The arguments of `shardnote backup` without a subcommand.
 #[derive(Args)]
@@ -72,8 +81,7 @@ pub struct RecordCommand {
 struct BackupJob {
     directory: BackupDirectory,
     network: Network,
-    committees: CommitteeTracker,
-    gateways: Vec<BlockingGateway>,
+    connection: Connection,
     snapshot_interval_ms: u64,
     /// That of the newest manifest.
     restore_time_ms: AtomicU64,
@@ -87,27 +95,26 @@ impl RecordCommand {
             .expect("the parser requires both");
         let network = read_network(network_file)?;
         let directory = BackupDirectory(directory);
-        if !directory.has_lock_file() {
+        if !directory.holds_backup()? {
             create_empty_directory(&directory.0, &[KEY_DIRECTORY_NAME, "lost+found"])?;
         }
-        let committees = CommitteeTracker::new(network.genesis.clone(), &network.key_changes);
         let manifest = block_on(async {
             let job = Arc::new(BackupJob {
-                gateways: BlockingGateway::list_for_network(
-                    &network,
-                    &committees,
-                    &self.connection,
-                )?,
                 directory,
                 network,
-                committees,
+                connection: self.connection,
                 snapshot_interval_ms: u64::from(self.snapshot_interval_seconds) * 1000,
                 restore_time_ms: AtomicU64::new(0),
                 has_snapshot_failure: AtomicBool::new(false),
             });
             match self.follows {
                 true => job.follow_until_signal(self.listen_address).await,
-                false => spawn_blocking(move || job.record_current_blocks()).await?,
+                false => {
+                    spawn_blocking(move || {
+                        job.run_recorder(|recorder| job.record_current_blocks(recorder))
+                    })
+                    .await?
+                }
             }
         })?;
         let (json, text) = describe_manifest(&manifest);
@@ -116,71 +123,84 @@ impl RecordCommand {
 }
 
 impl BackupJob {
-    fn open_recorder(&self) -> Result<Recorder<'_>> {
-        // The given network file may be older than the configurations that the backup has seen.
-        if let Ok(saved) = read_network(&self.directory.0.join(NETWORK_FILE_NAME))
-            && saved.genesis.id() == self.network.genesis.id()
-        {
-            (self.network.genesis).restore_configurations(saved.genesis.list_configurations())?;
-        }
-        let recorder = Recorder::open(self.directory.clone(), &self.committees)?;
-        self.save_network()?;
+    /// Opens the recorder with the given configurations up to `max_number`, and those of the backup.
+    fn open_recorder(&self, max_number: u64) -> Result<Recorder> {
+        let network = self.network.limit_configurations(max_number);
+        let committees = CommitteeTracker::new(network.genesis.clone(), &network.key_changes);
+        let gateways = BlockingGateway::list_for_network(&network, &committees, &self.connection)?;
+        let sources =
+            (gateways.into_iter()).map(|gateway| Arc::new(gateway) as Arc<dyn FrameSource>);
+        let recorder = Recorder::open(
+            self.directory.clone(),
+            network,
+            &committees,
+            sources.collect(),
+        )?;
+        self.publish_restore_time(&recorder);
         Ok(recorder)
     }
 
-    fn save_network(&self) -> Result<()> {
-        write_toml(&self.directory.0.join(NETWORK_FILE_NAME), &self.network)
+    /// Calls `run` with a recorder, and again with a new one whenever a restore has undone a known configuration.
+    fn run_recorder<T>(&self, mut run: impl FnMut(&mut Recorder) -> Result<T>) -> Result<T> {
+        let mut max_number = u64::MAX;
+        loop {
+            let result =
+                (self.open_recorder(max_number)).and_then(|mut recorder| run(&mut recorder));
+            match result.as_ref().err().and_then(anyhow::Error::downcast_ref) {
+                Some(&BackupError::UndoneConfiguration { number }) => {
+                    tracing::warn!(
+                        number,
+                        "a restore has undone a known configuration, so the backup continues without it"
+                    );
+                    max_number = max_number.min(number - 1);
+                }
+                _ => return result,
+            }
+        }
     }
 
-    fn record_increment(&self, recorder: &mut Recorder<'_>) -> Result<Round> {
-        let sources = Vec::from_iter(
-            self.gateways
-                .iter()
-                .map(|gateway| gateway as &dyn FrameSource),
-        );
-        let stamp = self.network.genesis.newest_stamp();
-        let round = recorder.record_increment(&sources, get_unix_time_ms())?;
-        if self.network.genesis.newest_stamp() != stamp {
-            self.save_network()?;
-        }
+    fn publish_restore_time(&self, recorder: &Recorder) {
         let restore_time_ms = recorder.manifest().map_or(0, Manifest::get_restore_time_ms);
-        self.restore_time_ms
-            .store(restore_time_ms, Ordering::Relaxed);
+        (self.restore_time_ms).store(restore_time_ms, Ordering::Relaxed);
+    }
+
+    fn record_increment(&self, recorder: &mut Recorder) -> Result<Round> {
+        let round = recorder.record_increment(ROUND_TIMEOUT, get_unix_time_ms())?;
+        self.publish_restore_time(recorder);
         Ok(round)
     }
 
-    fn open_backup(&self) -> Result<Backup<'_>> {
-        Ok(Backup::open(
-            self.directory.clone(),
-            &self.committees,
-            None,
-            get_unix_time_ms(),
-        )?)
+    fn open_backup(&self) -> Result<Backup> {
+        let network = read_network(&self.directory.get_network_path())?;
+        open_backup(self.directory.clone(), &network, None)
     }
 
     fn update_snapshots(&self) -> Result<()> {
-        save_proving_keys(&self.directory.0, &self.network.genesis, &self.gateways)?;
+        let key_result = save_proving_keys(&self.directory.0, &self.network, &self.connection);
         let backup = self.open_backup()?;
-        // One chain's failure must not keep the others from their snapshots.
+        // One failure must not keep the other chains from their snapshots.
         let chains = backup.manifest().chains.keys();
         let results = Vec::from_iter(
             chains.map(|&chain| backup.update_snapshot(chain, self.snapshot_interval_ms)),
         );
-        Ok(results.into_iter().collect::<Result<(), _>>()?)
+        results.into_iter().collect::<Result<(), _>>()?;
+        key_result
     }
 
     /// Writes increments until the restore points include every block that the gateways had at the start.
-    fn record_current_blocks(&self) -> Result<Manifest> {
-        let mut recorder = self.open_recorder()?;
+    fn record_current_blocks(&self, recorder: &mut Recorder) -> Result<Manifest> {
         let epoch = Duration::from_millis(self.network.genesis.timing.epoch_ms);
         let (mut target_heights, mut progress_time) = (BTreeMap::new(), Instant::now());
         loop {
             let previous_time_ms = self.restore_time_ms.load(Ordering::Relaxed);
-            let round = self.record_increment(&mut recorder)?;
+            let round = self.record_increment(recorder)?;
             if round.is_truncated
                 || self.restore_time_ms.load(Ordering::Relaxed) != previous_time_ms
             {
                 progress_time = Instant::now();
+            }
+            if round.has_abandoned_blocks {
+                target_heights.clear();
             }
             let entries = recorder
                 .manifest()
@@ -210,8 +230,12 @@ impl BackupJob {
                 self.update_snapshots()?;
                 return Ok(self.open_backup()?.manifest().clone());
             };
+            let timeout = match round.has_open_offer {
+                true => DOWNLOAD_TIMEOUT,
+                false => epoch * STALL_TIMEOUT_EPOCH_COUNT,
+            };
             ensure!(
-                progress_time.elapsed() < epoch * STALL_TIMEOUT_EPOCH_COUNT,
+                progress_time.elapsed() < timeout,
                 "the backup is not current: no gateway supplies the newest blocks of chain={chain}, or those that they cite. {}",
                 round.failures.join("; ")
             );
@@ -247,30 +271,38 @@ impl BackupJob {
     }
 
     fn follow_chains(self: Arc<Self>) -> Result<()> {
-        let mut recorder = self.open_recorder()?;
-        let (mut snapshot_thread, mut had_failure) = (None, false);
-        loop {
-            let start_time = Instant::now();
-            let round = self.record_increment(&mut recorder)?;
-            if let (Some(failure), false) = (round.failures.first(), had_failure) {
-                tracing::warn!("the backup cannot read from a gateway: {failure}");
-            }
-            had_failure = !round.failures.is_empty();
-            if !round.is_truncated {
-                if recorder.manifest().is_some() {
-                    let job = self.clone();
-                    snapshot_thread
-                        .get_or_insert_with(|| thread::spawn(move || job.repeat_snapshots()));
+        let (mut snapshot_thread, mut warning_time) = (None, None::<Instant>);
+        self.run_recorder(|recorder| {
+            loop {
+                let start_time = Instant::now();
+                let round = self.record_increment(recorder)?;
+                if let Some(failure) = round.failures.first()
+                    && warning_time.is_none_or(|time| time.elapsed() >= WARNING_INTERVAL)
+                {
+                    let failure_count = round.failures.len();
+                    tracing::warn!(
+                        failure_count,
+                        "the backup cannot read from a gateway: {failure}"
+                    );
+                    warning_time = Some(Instant::now());
                 }
-                thread::sleep(INCREMENT_INTERVAL.saturating_sub(start_time.elapsed()));
+                if !round.is_truncated {
+                    if recorder.manifest().is_some() {
+                        let job = self.clone();
+                        snapshot_thread
+                            .get_or_insert_with(|| spawn_blocking(move || job.repeat_snapshots()));
+                    }
+                    thread::sleep(INCREMENT_INTERVAL.saturating_sub(start_time.elapsed()));
+                }
             }
-        }
+        })
     }
 
-    /// A snapshot executes a day of blocks, so it must not delay the increments.
+    /// A snapshot executes a day of blocks, so it must not delay the increments. A panic is a failure too.
     fn repeat_snapshots(&self) {
         loop {
-            let result = self.update_snapshots();
+            let result = catch_unwind(AssertUnwindSafe(|| self.update_snapshots()))
+                .unwrap_or_else(|_| Err(anyhow!("the update has panicked")));
             self.has_snapshot_failure
                 .store(result.is_err(), Ordering::Relaxed);
             if let Err(error) = result {

@@ -5,14 +5,11 @@ use std::path::PathBuf;
 use anyhow::Result;
 use clap::Args;
 use serde_json::json;
-use shardnote_backup::{Backup, BackupDirectory};
-use shardnote_command::{
-    get_unix_time_ms,
-    output::{Report, print_progress},
-};
+use shardnote_backup::BackupDirectory;
+use shardnote_command::output::{Report, print_progress};
 use shardnote_node::{NodeConfig, restore_data_directory};
-use shardnote_protocol::committee_tracker::CommitteeTracker;
 
+use super::open_backup;
 use crate::recovery::format_time;
 
 /// The arguments of `shardnote restore`.
@@ -36,14 +33,7 @@ impl RestoreCommand {
         restore_data_directory(
             &NodeConfig::load(&self.config_file)?,
             |network, store, history| {
-                let committees =
-                    CommitteeTracker::new(network.genesis.clone(), &network.key_changes);
-                let backup = Backup::open(
-                    BackupDirectory(self.directory),
-                    &committees,
-                    self.sequence,
-                    get_unix_time_ms(),
-                )?;
+                let backup = open_backup(BackupDirectory(self.directory), network, self.sequence)?;
                 let (chain, sequence) = (history.chain(), backup.manifest().sequence);
                 backup.check_configurations()?;
                 let restored = backup.restore_chain(
@@ -51,7 +41,8 @@ impl RestoreCommand {
                     store,
                     Some(&mut |segments| history.append_segments(segments)),
                 )?;
-                for error in &restored.damage {
+                let key_error = backup.check_key_changes(chain, &network.key_changes).err();
+                for error in restored.damage.iter().chain(&key_error) {
                     print_progress(&format!("warning: {error}"));
                 }
                 let header = &restored.state.header;

@@ -1,20 +1,21 @@
 //! `shardnote backup verify`.
 
-use std::path::{Path, PathBuf};
+use std::{
+    collections::BTreeMap,
+    path::{Path, PathBuf},
+};
 
 use anyhow::{Context, Result};
 use clap::Args;
 use rayon::prelude::*;
-use shardnote_backup::{Backup, BackupDirectory, BackupError};
-use shardnote_command::{
-    block_on, cancel_on_signal, files::read_network, get_unix_time_ms, output::Report,
-};
-use shardnote_devnet::NETWORK_FILE_NAME;
-use shardnote_protocol::{chain::ChainId, committee_tracker::CommitteeTracker};
+use serde_json::json;
+use shardnote_backup::{Backup, BackupDirectory, BackupError, RestoredChain};
+use shardnote_command::{block_on, cancel_on_signal, files::read_network, output::Report};
+use shardnote_protocol::chain::ChainId;
 use shardnote_store::FjallStore;
 use tempfile::TempDir;
 
-use super::{describe_manifest, gateways::list_missing_keys};
+use super::{describe_manifest, gateways::list_missing_keys, open_backup};
 
 /// The arguments of `shardnote backup verify`.
 #[derive(Args)]
@@ -45,24 +46,30 @@ impl VerifyCommand {
     }
 
     fn verify_backup(self, work_directory: &Path) -> Result<Report> {
-        let network = read_network(
-            &(self.network_file).unwrap_or_else(|| self.directory.join(NETWORK_FILE_NAME)),
-        )?;
-        let committees = CommitteeTracker::new(network.genesis.clone(), &network.key_changes);
-        let missing_keys = list_missing_keys(&self.directory, &network.genesis);
-        let backup = Backup::open(
-            BackupDirectory(self.directory),
-            &committees,
-            self.sequence,
-            get_unix_time_ms(),
-        )?;
+        let directory = BackupDirectory(self.directory);
+        let network =
+            read_network(&(self.network_file).unwrap_or_else(|| directory.get_network_path()))?;
+        let missing_keys = list_missing_keys(&directory.0, &network.genesis);
+        let backup = open_backup(directory, &network, self.sequence)?;
         let chains = Vec::from_iter(backup.manifest().chains.keys().copied());
-        let mut problems: Vec<_> = (chains.into_par_iter())
-            .flat_map_iter(|chain| {
-                rehearse_restore(&backup, chain, work_directory).unwrap_or_else(|error| vec![error])
-            })
-            .map(|error| error.to_string())
+        let results: Vec<_> = (chains.into_par_iter())
+            .map(|chain| (chain, rehearse_restore(&backup, chain, work_directory)))
             .collect();
+        let (mut errors, mut states) = (
+            backup.list_damaged_files(self.sequence.is_none()),
+            BTreeMap::new(),
+        );
+        for (chain, result) in results {
+            errors.extend(backup.check_key_changes(chain, &network.key_changes).err());
+            match result {
+                Ok(restored) => {
+                    errors.extend(restored.damage);
+                    states.insert(chain, restored.state);
+                }
+                Err(error) => errors.push(error),
+            }
+        }
+        let mut problems = Vec::from_iter(errors.iter().map(ToString::to_string));
         problems.extend(
             missing_keys
                 .iter()
@@ -78,7 +85,24 @@ impl VerifyCommand {
                 "\nIt has no block of the added chain {chain}, which a restore starts from its beginning."
             );
         }
-        json["pending_chains"] = serde_json::json!(pending_chains);
+        let mut unsealed_blocks = Vec::new();
+        let root = states.get(&ChainId::Root);
+        for decided in root.into_iter().flat_map(|root| root.shard_statuses()) {
+            let chain = ChainId::Shard(decided.shard);
+            if let Some(status) = states
+                .get(&chain)
+                .and_then(|state| state.header.shard_status())
+                && status.batch_count > decided.batch_count
+            {
+                let (first_height, last_height) = (decided.height + 1, status.height);
+                summary += &format!(
+                    "\nIt has no seal for blocks {first_height} to {last_height} of {chain}, so a restore refunds their payments to other shards."
+                );
+                unsealed_blocks.push(json!({ "chain": chain, "first_height": first_height, "last_height": last_height }));
+            }
+        }
+        json["unsealed_blocks"] = unsealed_blocks.into();
+        json["pending_chains"] = json!(pending_chains);
         let (is_ok, network_id) = (problems.is_empty(), network.genesis.id());
         let text = match is_ok {
             true => format!("Network {network_id}\n{summary}\nThe backup is intact."),
@@ -93,14 +117,14 @@ impl VerifyCommand {
     }
 }
 
-/// Returns the damage that a restore of `chain` does without.
+/// Executes `chain` from its newest usable snapshot.
 fn rehearse_restore(
-    backup: &Backup<'_>,
+    backup: &Backup,
     chain: ChainId,
     work_directory: &Path,
-) -> Result<Vec<BackupError>, BackupError> {
+) -> Result<RestoredChain, BackupError> {
     let path = work_directory.join(chain.to_string());
-    let result = backup.restore_chain(chain, &FjallStore::open(&path)?, Some(&mut |_| Ok(())));
+    let result = backup.restore_chain(chain, &FjallStore::open(&path)?, None);
     std::fs::remove_dir_all(&path).map_err(|cause| BackupError::File { path, cause })?;
-    Ok(result?.damage)
+    result
 }

@@ -83,7 +83,7 @@ pub struct Common {
     /// The proposal
     #[arg(value_name = "PROPOSAL")]
     proposal_file: PathBuf,
-    /// Also read this copy of a node's or a gateway's data directory; may be repeated
+    /// Also read this backup, or copy of a node's or a gateway's data directory; may be repeated
     #[arg(long = "backup", value_name = "DIRECTORY")]
     backup_directories: Vec<PathBuf>,
     /// How long to wait for nodes and chains that make no progress

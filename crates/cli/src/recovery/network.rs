@@ -165,6 +165,14 @@ impl Steps<'_> {
             )
             .await?;
         }
+        // The directory may lack the proposal of a stopped chain.
+        let has_proposal = |chain| {
+            proposals
+                .iter()
+                .any(|proposal| proposal.record.chain == chain)
+        };
+        let running_chains = other_chains().filter(|&chain| !has_proposal(chain));
+        try_join_all(running_chains.map(|chain| self.coordinator.wait_for_progress(chain))).await?;
         Ok((proposals, Vec::new()))
     }
 

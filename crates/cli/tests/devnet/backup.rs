@@ -12,7 +12,7 @@ fn find_chain<'a>(rows: &'a Value, chain: &Value) -> &'a Value {
     rows.find(|row| row["chain"] == *chain).unwrap()
 }
 
-fn restore_wallet(test: &TestDevnet, name: &str, options: &str, created: &Value) {
+pub fn restore_wallet(test: &TestDevnet, name: &str, options: &str, created: &Value) {
     let mnemonic_file = test.root.path().join("mnemonic");
     fs::write(&mnemonic_file, created["mnemonic"].as_str().unwrap()).unwrap();
     let arguments = format!("wallet --dir {name} restore --network net/network.toml {options}");
@@ -25,7 +25,7 @@ fn restore_wallet(test: &TestDevnet, name: &str, options: &str, created: &Value)
 }
 
 /// Keeps only what operators store offline: keys and configurations.
-fn delete_disks(network_directory: &Path) {
+pub fn delete_disks(network_directory: &Path) {
     fs::remove_dir_all(network_directory.join("data")).unwrap();
     fs::remove_dir_all(network_directory.join("parameters")).unwrap();
     fs::remove_file(network_directory.join("network.toml")).unwrap();

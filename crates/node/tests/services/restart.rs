@@ -732,6 +732,29 @@ fn signers_keep_the_blocks_below_the_base_through_a_power_loss() {
     });
 }
 
+/// The heads name the record and are after its first view, as after a restore of the recovered chain.
+#[test]
+fn an_applied_record_does_not_show_that_its_chain_runs() {
+    run_standard_network(&ALL_CHAINS, async |network| {
+        network.lose_finalizing_nodes(6).await;
+        network.start_seats(SHARD, 0..10).await;
+        let proposal = (Operators::new(network).recover_chain(network, SHARD, &[LostLog])).await;
+        network.sleep(3000).await;
+        network.crash_seats(SHARD, 0..10).await;
+        network.wipe_seats(SHARD, 0..4).await;
+        network.start_seats(SHARD, 0..10).await;
+        network.assert_stopped(SHARD).await;
+        let (chain, lost_log_count) = (SHARD, 4);
+        assert_eq!(
+            Operators::new(network).apply_record(&proposal).await,
+            Err(RecoveryError::LostLogs {
+                chain,
+                lost_log_count
+            })
+        );
+    });
+}
+
 /// No store has been synced since block 0, so only the 6 logs hold the chain.
 #[test]
 fn a_new_chain_recovers_from_its_logs_alone() {

@@ -2,7 +2,7 @@
 
 use std::{
     collections::BTreeMap,
-    sync::{Mutex, MutexGuard, PoisonError},
+    sync::{Arc, Mutex, MutexGuard, PoisonError},
 };
 
 use super::CommitteeTracker;
@@ -28,6 +28,15 @@ impl CommitteeTracker {
             .or_insert_with(|| record.clone());
         if known.first_view() < record.first_view() {
             known.clone_from(record);
+        }
+    }
+
+    /// Returns a tracker that shares the key changes of this one, and knows no record. It verifies a
+    /// branch that reuses abandoned views (rule RESTART-4).
+    pub fn without_records(&self) -> Self {
+        Self {
+            records: Arc::default(),
+            ..self.clone()
         }
     }
 

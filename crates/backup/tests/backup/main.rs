@@ -1,11 +1,23 @@
 //! Backups of a ledger in memory, written to and restored from real files.
 
-use std::{collections::BTreeMap, fs, ops::Range, path::Path, sync::Arc};
+mod branches;
+mod files;
+mod sources;
+
+use std::{
+    collections::BTreeMap,
+    fs,
+    ops::Range,
+    path::Path,
+    sync::{Arc, RwLock},
+    time::Duration,
+};
 
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 use shardnote_backup::{
-    Backup, BackupDirectory, BackupError, FrameSource, Manifest, Recorder, RestoredChain,
+    Backup, BackupDirectory, BackupError, ClaimedTip, FrameSource, Manifest, Recorder,
+    RestoredChain, Round,
 };
 use shardnote_ledger::testing::TestLedger;
 use shardnote_protocol::{
@@ -13,6 +25,7 @@ use shardnote_protocol::{
     certificate::Segment,
     chain::{ChainId, ShardId, ZoneId},
     committee_tracker::CommitteeTracker,
+    network::{NETWORK_FILE_VERSION, Network, NodeEndpoint},
     pruning::PRUNING_AGE_EPOCHS,
     testing::TestNetwork,
 };
@@ -21,19 +34,21 @@ use tempfile::TempDir;
 
 const SHARD: ChainId = ChainId::Shard(ShardId(0));
 const ZONE: ChainId = ChainId::Zone(ZoneId(0));
+/// A round ends earlier unless a source hangs.
+const ROUND_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// Serves frames of 3 blocks, each signed by `signer_count` nodes, up to `tip_heights`.
-struct LedgerSource<'a> {
-    ledger: &'a TestLedger,
+struct LedgerSource {
+    ledger: TestLedger,
     tip_heights: BTreeMap<ChainId, u64>,
     signer_count: u8,
 }
 
-impl<'a> LedgerSource<'a> {
-    fn new(ledger: &'a TestLedger) -> Self {
+impl LedgerSource {
+    fn new(ledger: &TestLedger) -> Self {
         let chains = ledger.chains.iter();
         Self {
-            ledger,
+            ledger: ledger.clone(),
             tip_heights: chains
                 .map(|(&id, chain)| (id, chain.state.header.height))
                 .collect(),
@@ -42,13 +57,24 @@ impl<'a> LedgerSource<'a> {
     }
 }
 
-impl FrameSource for LedgerSource<'_> {
+impl FrameSource for LedgerSource {
     fn name(&self) -> &str {
         "test"
     }
 
-    fn fetch_tip_heights(&self) -> Result<BTreeMap<ChainId, u64>, String> {
-        Ok(self.tip_heights.clone())
+    fn fetch_tips(&self) -> Result<BTreeMap<ChainId, ClaimedTip>, String> {
+        let create_tip = |(&chain, &height): (&ChainId, &u64)| {
+            let block = self.ledger.chains[&chain].blocks.get(height as usize);
+            let timestamp_ms = block.map_or(u64::MAX, |block| block.header.context.timestamp_ms);
+            (
+                chain,
+                ClaimedTip {
+                    height,
+                    timestamp_ms,
+                },
+            )
+        };
+        Ok(self.tip_heights.iter().map(create_tip).collect())
     }
 
     fn fetch_frame(
@@ -70,6 +96,60 @@ impl FrameSource for LedgerSource<'_> {
         };
         Ok(blocks.map(create_segment).collect())
     }
+}
+
+/// A source whose ledger the test replaces.
+struct LiveSource(RwLock<LedgerSource>);
+
+impl LiveSource {
+    fn new(ledger: &TestLedger) -> Arc<Self> {
+        Arc::new(Self(RwLock::new(LedgerSource::new(ledger))))
+    }
+
+    fn set_ledger(&self, ledger: &TestLedger) {
+        *self.0.write().unwrap() = LedgerSource::new(ledger);
+    }
+}
+
+impl FrameSource for LiveSource {
+    fn name(&self) -> &str {
+        "live"
+    }
+
+    fn fetch_tips(&self) -> Result<BTreeMap<ChainId, ClaimedTip>, String> {
+        self.0.read().unwrap().fetch_tips()
+    }
+
+    fn fetch_frame(
+        &self,
+        chain: ChainId,
+        heights: Range<u64>,
+    ) -> Result<Vec<Segment<Block>>, String> {
+        self.0.read().unwrap().fetch_frame(chain, heights)
+    }
+}
+
+/// Returns the network file of the genesis of `network`.
+fn create_network(network: &TestNetwork) -> Network {
+    let genesis = network.genesis.clone();
+    let keys = (genesis.list_chains_at(0))
+        .flat_map(|chain| &genesis.get_committee(chain).unwrap().members);
+    let nodes = (10_000..)
+        .zip(keys)
+        .map(|(port, &public_key)| NodeEndpoint {
+            public_key,
+            peer_address: format!("node.example:{port}"),
+            api_url: format!("http://api.example:{port}"),
+        });
+    let network = Network {
+        format_version: NETWORK_FILE_VERSION,
+        gateways: Vec::new(),
+        operators: Vec::new(),
+        nodes: nodes.collect(),
+        key_changes: Vec::new(),
+        genesis: genesis.clone(),
+    };
+    network.limit_configurations(0)
 }
 
 struct TestBackup {
@@ -113,26 +193,58 @@ impl TestBackup {
         }
     }
 
+    /// Opens a recorder that learns the ledger's key changes as a gateway's client does.
+    fn open_recorder(&self, sources: Vec<Arc<dyn FrameSource>>) -> Result<Recorder, BackupError> {
+        let network = create_network(&self.ledger.network);
+        let committees = CommitteeTracker::new(network.genesis.clone(), &[]);
+        let page = self.ledger.committees.read_page(SHARD, 0);
+        committees.add_candidates(SHARD, None, &page).unwrap();
+        Recorder::open(self.get_directory(), network, &committees, sources)
+    }
+
+    /// Returns the first round after which no more blocks are waiting.
+    fn record_rounds(&self, recorder: &mut Recorder) -> Round {
+        let rounds = (0..100).map(|_| recorder.record_increment(ROUND_TIMEOUT, self.ledger.now_ms));
+        rounds
+            .map(Result::unwrap)
+            .find(|round| !round.is_truncated)
+            .unwrap()
+    }
+
     /// Records what `sources` have, like a new process.
-    fn record_from(&self, sources: &[&dyn FrameSource]) -> Manifest {
-        let committees = self.create_tracker();
-        let mut recorder = Recorder::open(self.get_directory(), &committees).unwrap();
-        while (recorder
-            .record_increment(sources, self.ledger.now_ms)
-            .unwrap())
-        .is_truncated
-        {}
+    fn record_from(&self, sources: impl IntoIterator<Item = LedgerSource>) -> Manifest {
+        let sources = sources.into_iter().map(|source| Arc::new(source) as _);
+        let mut recorder = self.open_recorder(sources.collect()).unwrap();
+        self.record_rounds(&mut recorder);
         recorder.manifest().unwrap().clone()
     }
 
     fn record_ledger(&self) -> Manifest {
-        self.record_from(&[&LedgerSource::new(&self.ledger)])
+        self.record_from([LedgerSource::new(&self.ledger)])
+    }
+
+    /// Lets so much time pass that no cut waits for the seal of a saved payment.
+    fn skip_seal_delay(&mut self) {
+        self.ledger.now_ms += 4 * self.ledger.network.genesis.timing.epoch_ms;
+    }
+
+    fn open_backup(&self) -> Backup {
+        Backup::open(
+            self.get_directory(),
+            &self.create_tracker(),
+            None,
+            self.ledger.now_ms,
+        )
+        .unwrap()
+    }
+
+    fn list_problems(&self) -> Vec<String> {
+        let damage = self.open_backup().list_damaged_files(true);
+        damage.iter().map(ToString::to_string).collect()
     }
 
     fn update_snapshot(&self) {
-        let committees = self.create_tracker();
-        let backup = Backup::open(self.get_directory(), &committees, None, self.ledger.now_ms);
-        backup.unwrap().update_snapshot(SHARD, 1).unwrap();
+        self.open_backup().update_snapshot(SHARD, 1).unwrap();
     }
 
     /// Restores `chain`, and compares the result with the ledger. Also returns the heights of its history.
@@ -165,6 +277,7 @@ impl TestBackup {
             assert_eq!(heights, Vec::from_iter(1..=expected.state.header.height));
             assert!(restored.damage.is_empty());
         }
+        assert!(self.open_backup().list_damaged_files(false).is_empty());
     }
 }
 
@@ -199,17 +312,13 @@ fn restores_from_the_newest_of_two_snapshots_and_later_increments() {
 #[test]
 fn backs_up_the_chains_of_a_configuration_from_their_first_blocks() {
     let mut test = TestBackup::new();
-    let committees = CommitteeTracker::new(TestNetwork::new(1, 2, 2).genesis, &[]);
-    let mut recorder = Recorder::open(test.get_directory(), &committees).unwrap();
+    let source = LiveSource::new(&test.ledger);
+    let mut recorder = test.open_recorder(vec![source.clone()]).unwrap();
     let approved = test.ledger.network.propose_growth(&[0, 2]);
     test.ledger.record_configuration(&approved).unwrap();
     for expected_chain_count in [5, 8] {
-        for _ in 0..2 {
-            let source = LedgerSource::new(&test.ledger);
-            recorder
-                .record_increment(&[&source], test.ledger.now_ms)
-                .unwrap();
-        }
+        source.set_ledger(&test.ledger);
+        test.record_rounds(&mut recorder);
         assert_eq!(
             recorder.manifest().unwrap().chains.len(),
             expected_chain_count
@@ -235,11 +344,12 @@ fn a_restore_point_cites_no_certificate_of_a_missing_block() {
         .ledger
         .build_block(ZONE, |builder| builder.add_shard_report(&report));
     test.ledger.finalize_block(executed.unwrap());
+    test.skip_seal_delay();
     for (shard_height, expected_zone_height) in [(2, 1), (3, 2)] {
         let mut source = LedgerSource::new(&test.ledger);
         source.tip_heights.insert(SHARD, shard_height);
         assert_eq!(
-            test.record_from(&[&source]).chains[&ZONE]
+            test.record_from([source]).chains[&ZONE]
                 .restore_point
                 .height,
             expected_zone_height
@@ -272,7 +382,7 @@ fn no_restored_chain_cites_a_block_that_another_one_lacks() {
         for height in source.tip_heights.values_mut() {
             *height -= rng.random_range(0..3);
         }
-        let manifest = test.record_from(&[&source]);
+        let manifest = test.record_from([source]);
         for (&chain, entry) in &manifest.chains {
             held_back_count += usize::from(entry.restore_point != entry.tip);
             let state = test.restore_chain(chain).unwrap().0.state;
@@ -305,7 +415,7 @@ fn takes_no_block_from_a_forging_or_boasting_source() {
     };
     let mut boasting = LedgerSource::new(&test.ledger);
     boasting.tip_heights.insert(SHARD, u64::MAX);
-    test.record_from(&[&forging, &boasting, &LedgerSource::new(&test.ledger)]);
+    test.record_from([forging, boasting, LedgerSource::new(&test.ledger)]);
     test.assert_all_restored();
 }
 
@@ -344,6 +454,7 @@ fn continues_before_the_blocks_that_a_record_has_abandoned() {
     test.record_ledger();
     let base = test.ledger.clone();
     (0..5).for_each(|_| test.save_payment());
+    test.skip_seal_delay();
     test.record_ledger();
     test.update_snapshot();
 
@@ -352,7 +463,14 @@ fn continues_before_the_blocks_that_a_record_has_abandoned() {
     test.ledger.accept_record(ZONE, &signed).unwrap();
     test.ledger.apply_record(&signed.record).unwrap();
     test.ledger.advance_epoch(&[]);
-    assert_eq!(test.record_ledger().previous_sequence, Some(0));
+    test.record_ledger();
+    let first = Backup::open(
+        test.get_directory(),
+        &test.create_tracker(),
+        Some(2),
+        test.ledger.now_ms,
+    );
+    assert_eq!(first.unwrap().manifest().previous_sequence, Some(0));
     test.assert_all_restored();
     test.settle_payments(3);
     test.record_ledger();
@@ -363,11 +481,34 @@ fn continues_before_the_blocks_that_a_record_has_abandoned() {
 fn refuses_a_second_writer_and_another_network() {
     let test = TestBackup::new();
     test.record_ledger();
-    let other = CommitteeTracker::new(TestNetwork::new(2, 2, 2).genesis, &[]);
-    let result = Recorder::open(test.get_directory(), &other);
+    let other = create_network(&TestNetwork::new(2, 2, 2));
+    let committees = CommitteeTracker::new(other.genesis.clone(), &[]);
+    let result = Recorder::open(test.get_directory(), other, &committees, Vec::new());
     assert!(matches!(result, Err(BackupError::OtherNetwork { .. })));
-    let committees = test.create_tracker();
-    let _recorder = Recorder::open(test.get_directory(), &committees).unwrap();
-    let result = Recorder::open(test.get_directory(), &committees);
+    let _recorder = test.open_recorder(Vec::new()).unwrap();
+    let result = test.open_recorder(Vec::new());
     assert!(matches!(result, Err(BackupError::InUse { .. })));
+}
+
+/// Rule MASK-2 would refund a batch that a restored root decides again.
+#[test]
+fn a_restore_point_has_no_batch_whose_seal_the_backup_lacks() {
+    let mut test = TestBackup::new();
+    test.settle_payments(1);
+    let sealed_height = test.ledger.chains[&SHARD].state.header.height;
+    let get_height = |manifest: Manifest| manifest.chains[&SHARD].restore_point.height;
+    test.save_payment();
+    // The second recorder knows the payment only from the manifest.
+    for _ in 0..2 {
+        assert_eq!(get_height(test.record_ledger()), sealed_height);
+    }
+    test.ledger.advance_epoch(&[]);
+    test.record_ledger();
+    test.assert_all_restored();
+
+    // While the root is down, saved payments still reach the restore point.
+    test.save_payment();
+    assert_eq!(get_height(test.record_ledger()), sealed_height + 2);
+    test.skip_seal_delay();
+    assert_eq!(get_height(test.record_ledger()), sealed_height + 3);
 }

@@ -1,0 +1,119 @@
+//! The stored tip of one chain, and the blocks that the next increment adds to it.
+
+use std::collections::BTreeMap;
+
+use shardnote_protocol::{chain::ChainId, header::Header};
+
+use crate::{
+    ChainEntry, Point,
+    cut::{BatchBlock, CutFinder, add_cited_heights},
+    increment::NewFrames,
+    source::Frame,
+};
+
+/// A chain's part of an increment ends with the first window after this many bytes.
+const MAX_CHAIN_BYTE_COUNT: usize = 8 << 20;
+
+pub(super) struct RecordedChain {
+    /// Its tip is the last of `new_frames`.
+    pub entry: ChainEntry,
+    /// `None` until the tip is read from its increment.
+    pub tip_header: Option<Header>,
+    new_frames: NewFrames,
+    /// The newest one up to the tip.
+    last_batch: Option<BatchBlock>,
+}
+
+impl RecordedChain {
+    /// `header` is that of block 0.
+    pub fn start(header: Header, cut_finder: &mut CutFinder) -> Self {
+        let point = Point::new(&header, BTreeMap::new());
+        let entry = ChainEntry {
+            tip: point.clone(),
+            has_certified_tip: false,
+            restore_point: point,
+            frames: None,
+        };
+        let mut recorded = Self::resume(header.chain, entry, cut_finder);
+        recorded.tip_header = Some(header);
+        recorded
+    }
+
+    pub fn resume(chain: ChainId, entry: ChainEntry, cut_finder: &mut CutFinder) -> Self {
+        let (tip, has_later_tip) = (&entry.tip, entry.tip != entry.restore_point);
+        // A manifest does not say which blocks after the restore point have a batch.
+        let last_batch =
+            (has_later_tip && matches!(chain, ChainId::Shard(_))).then_some(BatchBlock {
+                height: tip.height,
+                timestamp_ms: tip.timestamp_ms,
+            });
+        cut_finder.add_point(chain, entry.restore_point.clone(), None);
+        // A stalled chain brings no later candidate, and would hold back the chains that cite its tip.
+        if has_later_tip && entry.has_certified_tip {
+            cut_finder.add_point(chain, tip.clone(), last_batch);
+        }
+        Self {
+            new_frames: NewFrames {
+                first_height: tip.height + 1,
+                payloads: Vec::new(),
+            },
+            entry,
+            tip_header: None,
+            last_batch,
+        }
+    }
+
+    pub fn tip(&self) -> &Point {
+        &self.entry.tip
+    }
+
+    /// Returns the height of the tip in the last increment.
+    pub fn stored_height(&self) -> u64 {
+        self.new_frames.first_height - 1
+    }
+
+    pub fn count_new_blocks(&self) -> u64 {
+        self.tip().height - self.stored_height()
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.new_frames.payloads.iter().map(Vec::len).sum::<usize>() >= MAX_CHAIN_BYTE_COUNT
+    }
+
+    /// `frame` must follow the tip.
+    pub fn add_frame(&mut self, frame: Frame, cut_finder: &mut CutFinder) {
+        for segment in &frame.segments {
+            let mut headers = segment.blocks.iter().map(|block| &block.header);
+            let last = headers
+                .clone()
+                .next_back()
+                .expect("a verified segment has a block");
+            let has_batch = |header: &&Header| {
+                (header.shard_summary()).is_some_and(|(_, summary)| summary.batch.is_some())
+            };
+            if let Some(header) = headers.rfind(has_batch) {
+                self.last_batch = Some(BatchBlock {
+                    height: header.height,
+                    timestamp_ms: header.context.timestamp_ms,
+                });
+            }
+            let mut cited_heights = std::mem::take(&mut self.entry.tip.cited_heights);
+            add_cited_heights(&mut cited_heights, &segment.blocks);
+            self.entry.tip = Point::new(last, cited_heights);
+            self.entry.has_certified_tip = segment.descendants.is_empty();
+            if self.entry.has_certified_tip {
+                cut_finder.add_point(last.chain, self.entry.tip.clone(), self.last_batch);
+            }
+        }
+        self.tip_header = Some(frame.last_header().clone());
+        self.new_frames.payloads.push(frame.payload);
+    }
+
+    pub fn take_new_frames(&mut self) -> NewFrames {
+        let next_frames = NewFrames {
+            first_height: self.tip().height + 1,
+            payloads: Vec::new(),
+        };
+        std::mem::replace(&mut self.new_frames, next_frames)
+    }
+}

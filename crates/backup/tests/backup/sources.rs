@@ -1,0 +1,124 @@
+//! Backups from sources that are slow or lie.
+
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use super::*;
+
+/// Ends a round in which a source hangs. The tests repeat rounds, so they pass at any speed.
+const SHORT_TIMEOUT: Duration = Duration::from_millis(50);
+
+/// Lists its tips at once, and sends no block until it `is_released`.
+struct SlowSource {
+    source: LedgerSource,
+    is_released: AtomicBool,
+}
+
+impl SlowSource {
+    fn new(source: LedgerSource) -> Arc<Self> {
+        let is_released = AtomicBool::new(false);
+        Arc::new(Self {
+            source,
+            is_released,
+        })
+    }
+}
+
+impl FrameSource for SlowSource {
+    fn name(&self) -> &str {
+        "slow"
+    }
+
+    fn fetch_tips(&self) -> Result<BTreeMap<ChainId, ClaimedTip>, String> {
+        self.source.fetch_tips()
+    }
+
+    fn fetch_frame(
+        &self,
+        chain: ChainId,
+        heights: Range<u64>,
+    ) -> Result<Vec<Segment<Block>>, String> {
+        while !self.is_released.load(Ordering::Relaxed) {
+            std::thread::sleep(SHORT_TIMEOUT);
+        }
+        self.source.fetch_frame(chain, heights)
+    }
+}
+
+impl TestBackup {
+    fn record_until(
+        &self,
+        recorder: &mut Recorder,
+        is_done: impl Fn(&Recorder, &Round) -> bool,
+    ) -> Round {
+        let start_time = std::time::Instant::now();
+        loop {
+            let round = recorder
+                .record_increment(SHORT_TIMEOUT, self.ledger.now_ms)
+                .unwrap();
+            if is_done(recorder, &round) {
+                return round;
+            }
+            assert!(start_time.elapsed() < ROUND_TIMEOUT, "round={round:?}");
+        }
+    }
+
+    fn has_all_restore_points(&self, recorder: &Recorder) -> bool {
+        recorder.manifest().is_some_and(|manifest| {
+            let get_height = |chain| manifest.chains[chain].restore_point.height;
+            (self.ledger.chains.iter())
+                .all(|(chain, expected)| get_height(chain) == expected.state.header.height)
+        })
+    }
+}
+
+#[test]
+fn a_source_that_hangs_with_the_highest_tips_delays_no_block_of_another() {
+    let mut test = TestBackup::new();
+    let mut boasting = LedgerSource::new(&test.ledger);
+    (boasting.tip_heights.values_mut()).for_each(|height| *height = u64::MAX);
+    let (slow, live) = (SlowSource::new(boasting), LiveSource::new(&test.ledger));
+    let mut recorder = test
+        .open_recorder(vec![slow.clone(), live.clone()])
+        .unwrap();
+    for _ in 0..3 {
+        test.settle_payments(1);
+        live.set_ledger(&test.ledger);
+        test.record_until(&mut recorder, |recorder, round| {
+            test.has_all_restore_points(recorder) && round.current_chains.len() == 5
+        });
+        test.assert_all_restored();
+    }
+    slow.is_released.store(true, Ordering::Relaxed);
+}
+
+/// The other source lags, so the backup is not current before the slow one has answered.
+#[test]
+fn a_download_that_outlasts_its_round_is_kept() {
+    let mut test = TestBackup::new();
+    let lagging = LiveSource::new(&test.ledger);
+    test.settle_payments(2);
+    let slow = SlowSource::new(LedgerSource::new(&test.ledger));
+    let mut recorder = test.open_recorder(vec![slow.clone(), lagging]).unwrap();
+    let round = test.record_until(&mut recorder, |recorder, _| {
+        (recorder.manifest())
+            .is_some_and(|manifest| manifest.chains.values().all(|entry| entry.tip.height == 1))
+    });
+    assert_eq!(round.current_chains, []);
+    slow.is_released.store(true, Ordering::Relaxed);
+    test.record_until(&mut recorder, |recorder, _| {
+        test.has_all_restore_points(recorder)
+    });
+    test.assert_all_restored();
+}
+
+#[test]
+fn a_false_tip_does_not_add_a_pending_chain() {
+    let mut test = TestBackup::new();
+    let approved = test.ledger.network.propose_growth(&[0]);
+    test.ledger.record_configuration(&approved).unwrap();
+    test.record_ledger();
+    test.save_payment();
+    let mut boasting = LedgerSource::new(&test.ledger);
+    boasting.tip_heights.insert(ChainId::Shard(ShardId(2)), 5);
+    assert_eq!(test.record_from([boasting]).chains.len(), 5);
+}

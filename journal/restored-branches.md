@@ -1,0 +1,27 @@
+# Branches and cuts after a restore
+
+## Which branch is the current one
+
+Verifiers ordered branches by view. A restored network knows no record after its restore point, so two restores from one increment both choose the
+first view 2^40. A third one, from the original branch, even has lower views than the branch that it replaces.
+
+| Option | Verdict |
+|---|---|
+| Derive the first view from the time | Views would stay a total order for every verifier. But 2^24 first views must last for decades, so two restores within a minute still collide, one wrong clock uses them up, and the limit of 2,048 steps for each record is a ledger rule. Networks that 0.4.0 has restored twice would need the next option anyway |
+| Follow any certified branch with another record | A gateway that still has the abandoned branch would switch the backup back and forth |
+| **Another record's digest, and the later timestamp** | Built. The old nodes are stopped before a restore, so every block after the record's own is later than the abandoned ones |
+
+The timestamp alone did not suffice beside a stale gateway. After going back, the stored tip is an ancestor of both branches, and whichever source answers
+first extends it. So the backup remembers the digests of the undone records, and the audit compares each download with the newest proved tip.
+
+## A settled payment whose seal is lost
+
+| Option | Verdict |
+|---|---|
+| Exempt the batches before a record from MASK-2 | It keeps the most payments. But the root restarts before its zones and shards, so MASK-1 and MASK-5 would need ledger time to stop until all have reported, with a bound for a shard that never returns. REQ-2 depends on that time, and it is a new block version for every wallet |
+| Print which payments are refunded | A weaker promise |
+| **Keep only batches that the root's restore point has decided** | Built. The payment is then undone on both sides, without a fee, and a repeated id pays it once |
+
+The cut cannot wait for ever: while the root is down, payments within a shard are still saved, and a restore may lose only 10 s of them. So a batch without
+any stored seal enters the cut after 3 epochs, which is the bound of settlement. If the root seals it later than that, and every disk is lost before the
+next increment, it is still refunded. `backup verify` lists those blocks.
