@@ -23,6 +23,7 @@ use shardnote_protocol::{
 };
 
 use crate::approval::confirm_approval;
+use crate::current_network::{Servers, learn_configurations};
 use proposal::Proposal;
 
 /// The steps of a key replacement, in order.
@@ -117,11 +118,15 @@ impl Propose {
             let index = endpoints.iter().position(|e| e.public_key == old_key)?;
             Some((chain, index, endpoints[index]))
         };
+        let options = ClientOptions::from_ca_certificate_file(self.ca_certificate.as_deref())?;
+        if network.genesis.list_chains().find_map(find_seat).is_none() {
+            block_on(learn_configurations(&network, Servers::RootNodes, &options))
+                .with_context(|| format!("old_key={old_key:?} has no seat in the network file"))?;
+        }
         let (chain, member_index, endpoint) =
             (network.genesis.list_chains().find_map(find_seat))
                 .with_context(|| format!("old_key={old_key:?} has no seat in the network"))?;
         let has_previous_change = network.get_seats(chain)?.last_change().is_some();
-        let options = ClientOptions::from_ca_certificate_file(self.ca_certificate.as_deref())?;
         let proof = match has_previous_change {
             true => block_on(nodes::fetch_change_proof(&network, chain, &options))?,
             false => None,
@@ -174,6 +179,13 @@ impl Files {
     fn read_files(&self) -> Result<(Network, Proposal)> {
         let proposal = Proposal::read_file(&self.proposal_file)?;
         let network = read_network(&self.network_file)?;
+        let chain = proposal.change.chain;
+        if network.genesis.get_committee(chain).is_none() {
+            let certificate_file = std::env::var_os("SHARDNOTE_CA_CERTIFICATE").map(PathBuf::from);
+            let options = ClientOptions::from_ca_certificate_file(certificate_file.as_deref())?;
+            block_on(learn_configurations(&network, Servers::RootNodes, &options))
+                .with_context(|| format!("the network file lacks chain={chain}"))?;
+        }
         rules::check_terms(&proposal, &network)?;
         Ok((network, proposal))
     }

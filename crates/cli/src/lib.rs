@@ -7,6 +7,7 @@ pub mod ceremony;
 mod committee;
 mod config;
 mod connection;
+mod current_network;
 mod demo;
 mod devnet;
 mod fleet;

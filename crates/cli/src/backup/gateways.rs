@@ -77,14 +77,10 @@ impl FrameSource for BlockingGateway {
     fn fetch_tips(&self) -> Result<BTreeMap<ChainId, ClaimedTip>, String> {
         let tips = self.runtime.block_on(self.client.list_chain_tips());
         let tips = tips.map_err(|error| error.to_string())?.into_iter();
-        let convert_tip = |ChainTip {
-                               chain,
-                               height,
-                               timestamp_ms,
-                               ..
-                           }| {
+        let convert_tip = |tip: ChainTip| {
+            let (height, timestamp_ms) = (tip.height, tip.timestamp_ms);
             (
-                chain,
+                tip.chain,
                 ClaimedTip {
                     height,
                     timestamp_ms,

@@ -27,7 +27,7 @@ use shardnote_protocol::{
 };
 use shardnote_recovery::{Coordinator, RecoveryError};
 
-use crate::connection::Connection;
+use crate::{connection::Connection, current_network::learn_from_nodes};
 use endpoints::NetworkEndpoints;
 
 /// The commands of a recovery.
@@ -178,7 +178,11 @@ impl Step {
     async fn run_step(self) -> Result<Report> {
         let (Self::Propose { common, .. } | Self::Sign { common, .. } | Self::Apply { common, .. }) =
             &self;
-        let (network, path) = (read_network(&common.network_file)?, &common.proposal_file);
+        let (options, path) = (
+            common.connection.build_client_options()?,
+            &common.proposal_file,
+        );
+        let network = learn_from_nodes(read_network(&common.network_file)?, &options).await?;
         let chain = match &self {
             Self::Propose { chain, .. } => *chain,
             _ => read_proposal(path, &network)?.record.chain,

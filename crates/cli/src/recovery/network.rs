@@ -24,7 +24,7 @@ use shardnote_recovery::{Coordinator, RecoveryError};
 use super::{
     NetworkEndpoints, convert_record, create_cause_parser, describe_record, read_proposal,
 };
-use crate::connection::Connection;
+use crate::{connection::Connection, current_network::learn_from_nodes};
 
 /// The arguments of `shardnote recovery network`.
 #[derive(Args)]
@@ -57,7 +57,8 @@ struct Steps<'a> {
 
 impl NetworkRecovery {
     pub(super) async fn run(&self) -> Result<Report> {
-        let network = read_network(&self.network_file)?;
+        let options = self.connection.build_client_options()?;
+        let network = learn_from_nodes(read_network(&self.network_file)?, &options).await?;
         let committees = CommitteeTracker::new(network.genesis.clone(), &network.key_changes);
         let endpoints = NetworkEndpoints::new(&network, &committees, &self.connection)?;
         let steps = Steps {

@@ -1,11 +1,11 @@
 //! `reserve collect-fees`.
-//!
-//! Collection `N` of a shard is a shield with the id `fees-shield-N` and a payment with the id
-//! `fees-send-N`. The ledger makes each id once, so the history of any copy says what remains to do.
+
+mod collections;
 
 use std::{
     collections::HashMap,
     path::{Path, PathBuf},
+    time::Duration,
 };
 
 use anyhow::{Context, Result, ensure};
@@ -24,22 +24,25 @@ use shardnote_protocol::{
     keys::Mnemonic,
     request::{PaymentUri, RequestKind},
     signature::PublicKey,
-    text::PaymentId,
 };
 use shardnote_wallet::{
-    Operation, Payment, PaymentKind, PaymentOptions, PaymentStatus, Wallet, WalletError,
-    WalletOptions, WalletSetup, compute_clear_account,
+    Operation, PaymentOptions, Wallet, WalletError, WalletOptions, WalletSetup,
+    compute_clear_account,
 };
 use zeroize::Zeroizing;
 
+use self::collections::Collections;
 use super::transfers::settle_payment;
 use crate::{
     connection::Connection,
+    current_network::{Servers, learn_configurations},
     wallet::secrets::{read_new_passphrase, read_passphrase},
 };
 
 /// Each needs memory for a key derivation, a scan and a proof.
 const MAX_CONCURRENT_SHARD_COUNT: usize = 4;
+/// A silent gateway delays the list of shards by this long.
+const CONFIGURATION_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Args)]
 pub(super) struct CollectArguments {
@@ -51,15 +54,6 @@ pub(super) struct CollectArguments {
     /// The treasuries' mnemonics, one on each line; needed until the directory has a wallet for each shard
     #[arg(long = "mnemonics", value_name = "FILE")]
     mnemonic_file: Option<PathBuf>,
-}
-
-/// In minor units, `earned` is the sum of `collected`, `costs` and `remaining`.
-#[derive(Clone, Copy, Default)]
-struct FeeTotals {
-    earned: u64,
-    collected: u64,
-    costs: u64,
-    remaining: u64,
 }
 
 /// The fields are the keys of its JSON form.
@@ -78,12 +72,6 @@ struct FeeRow {
 
 fn get_wallet_directory(directory: &Path, shard: ShardId) -> PathBuf {
     directory.join(format!("shard-{shard}"))
-}
-
-fn format_id(step: &str, index: usize) -> PaymentId {
-    format!("fees-{step}-{}", index + 1)
-        .parse()
-        .expect("the text is short enough for an id")
 }
 
 fn read_mnemonics(path: &Path, genesis: &Genesis) -> Result<HashMap<PublicKey, Mnemonic>> {
@@ -109,103 +97,63 @@ fn read_mnemonics(path: &Path, genesis: &Genesis) -> Result<HashMap<PublicKey, M
     mnemonics.collect()
 }
 
-/// Returns the live shield of each collection, with its payment if that is live.
-async fn list_collections(wallet: &Wallet) -> Result<Vec<(Payment, Option<Payment>)>> {
-    let read_live_payment = async |id: PaymentId| {
-        anyhow::Ok(
-            wallet
-                .list_payment_parts(&id)
-                .await?
-                .pop()
-                .filter(|payment| payment.status.is_live()),
-        )
-    };
-    let mut collections = Vec::new();
-    while let Some(shield) = read_live_payment(format_id("shield", collections.len())).await? {
-        collections.push((
-            shield,
-            read_live_payment(format_id("send", collections.len())).await?,
-        ));
+/// Waits for the transactions of earlier collections, and returns the result.
+async fn read_collections(wallet: &Wallet) -> Result<Collections> {
+    for id in Collections::new(&wallet.list_statement().await?).unfinished_ids {
+        wallet
+            .wait_for_payment(&id.parse()?, &PaymentOptions::default())
+            .await?;
     }
-    Ok(collections)
+    Ok(Collections::new(&wallet.list_statement().await?))
 }
 
-async fn compute_totals(wallet: &Wallet) -> Result<FeeTotals> {
-    let entries = wallet.list_statement().await?.into_iter();
-    let earned = (entries.filter(|entry| entry.kind == PaymentKind::Fees))
-        .map(|entry| entry.amount.0)
-        .sum();
-    let (mut collected, mut costs) = (0, 0);
-    for (shield, payment) in list_collections(wallet).await? {
-        let payment = payment.filter(|payment| payment.status == PaymentStatus::Settled);
-        collected += payment.as_ref().map_or(0, |payment| payment.amount);
-        costs += shield.fee + payment.map_or(0, |payment| payment.fee);
-    }
-    let remaining = u64::saturating_sub(earned, collected + costs);
-    Ok(FeeTotals {
-        earned,
-        collected,
-        costs,
-        remaining,
-    })
-}
-
-/// Completes every collection that has begun.
+/// Pays the shielded fees that no payment has delivered. Less than a fee waits for the next collection.
 async fn send_shielded_fees(wallet: &Wallet, payee: &PaymentUri) -> Result<()> {
-    let options = PaymentOptions::default();
-    for (index, (shield, payment)) in list_collections(wallet).await?.into_iter().enumerate() {
-        if wallet.wait_for_payment(&shield.id, &options).await? != PaymentStatus::Settled {
-            continue;
-        }
-        if let Some(payment) = payment
-            && wallet.wait_for_payment(&payment.id, &options).await? == PaymentStatus::Settled
-        {
-            continue;
-        }
-        let mut output = payee.plan_output(shield.amount.saturating_sub(wallet.genesis().fee.0));
-        output.memo = format!("Fees of shard {}", wallet.shard()).parse()?;
-        settle_payment(
-            wallet,
-            format_id("send", index),
-            Operation::Private(vec![output]),
-        )
-        .await?;
+    let collections = read_collections(wallet).await?;
+    let amount = (collections.compute_unsent_amount()).saturating_sub(wallet.genesis().fee.0);
+    if amount == 0 {
+        return Ok(());
     }
-    Ok(())
+    let mut output = payee.plan_output(amount);
+    output.memo = format!("Fees of shard {}", wallet.shard()).parse()?;
+    settle_payment(
+        wallet,
+        collections.get_next_send_id(),
+        Operation::Private(vec![output]),
+    )
+    .await
 }
 
 /// Takes only fees, and leaves any other money of the treasury.
 async fn collect_shard(wallet: &Wallet, payee: Option<&PaymentUri>) -> Result<FeeRow> {
     let (shard, fee) = (wallet.shard(), wallet.genesis().fee.0);
     ensure!(!wallet.sync().await?.is_stale, WalletError::Stale { shard });
-    let earlier_totals = compute_totals(wallet).await?;
+    let earlier = Collections::new(&wallet.list_statement().await?);
     if let Some(payee) = payee {
         send_shielded_fees(wallet, payee).await?;
-        let amount = compute_totals(wallet)
-            .await?
-            .remaining
-            .min(wallet.get_balance().await?.clear.0);
+        let collections = read_collections(wallet).await?;
+        let amount =
+            (collections.compute_unshielded_amount()).min(wallet.get_balance().await?.clear.0);
         // A collection costs two fees, which the treasury earns again.
         if amount > 2 * fee {
-            let id = format_id("shield", list_collections(wallet).await?.len());
-            settle_payment(
-                wallet,
-                id,
-                Operation::Shield {
-                    amount: amount - fee,
-                },
-            )
-            .await?;
+            let shield = Operation::Shield {
+                amount: amount - fee,
+            };
+            settle_payment(wallet, collections.get_next_shield_id(), shield).await?;
             send_shielded_fees(wallet, payee).await?;
         }
     }
-    let totals = compute_totals(wallet).await?;
+    let totals = Collections::new(&wallet.list_statement().await?);
     Ok(FeeRow {
         earned: Amount(totals.earned),
         collected: Amount(totals.collected),
-        costs: Amount(totals.costs),
-        remaining: Amount(totals.remaining),
-        collected_now: Amount(totals.collected - earlier_totals.collected),
+        costs: Amount(totals.compute_costs()),
+        remaining: Amount(
+            totals
+                .earned
+                .saturating_sub(totals.collected + totals.compute_costs()),
+        ),
+        collected_now: Amount(totals.collected - earlier.collected),
     })
 }
 
@@ -238,7 +186,11 @@ impl FeeRow {
 
 impl CollectArguments {
     pub async fn collect_fees(self, directory: &Path, connection: &Connection) -> Result<Report> {
-        let genesis = read_network(&self.network_file)?.genesis;
+        let network = read_network(&self.network_file)?;
+        let servers = Servers::Gateways(connection.list_gateways(&network));
+        let client_options = connection.build_options_with_timeout(CONFIGURATION_TIMEOUT)?;
+        learn_configurations(&network, servers, &client_options).await?;
+        let genesis = network.genesis;
         let payee = (self
             .to
             .as_ref()

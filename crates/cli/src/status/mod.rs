@@ -31,7 +31,10 @@ use shardnote_protocol::{
     version::Release,
 };
 
-use crate::connection::Connection;
+use crate::{
+    connection::Connection,
+    current_network::{Servers, learn_configurations},
+};
 
 /// A block that is 5 epochs ahead of the local clock stays recent for this long.
 const MAX_WATCH_EPOCH_COUNT: u64 = 10;
@@ -477,6 +480,11 @@ async fn check_node(
             });
         Some((chain, index?))
     };
+    if network.genesis.list_chains().find_map(find_seat).is_none() {
+        (learn_configurations(network, Servers::RootNodes, options).await).with_context(|| {
+            format!("no node has the name or the API address node={name:?} in the network file")
+        })?;
+    }
     let (chain, index) = (network.genesis.list_chains().find_map(find_seat))
         .with_context(|| format!("no node has the name or the API address node={name:?}"))?;
     let has_quorum = observe_quorum(network, options, chain, index).await;

@@ -7,7 +7,10 @@ use std::{
 };
 
 use serde_json::{Value, json};
-use shardnote_protocol::amount::Amount;
+use shardnote_protocol::{
+    amount::Amount,
+    chain::{ChainId, ShardId},
+};
 
 use crate::{
     guides::{KILL_SCRIPT, run_guide},
@@ -191,4 +194,42 @@ fn check_books(devnet: &TestDevnet) {
         };
     }
     assert_eq!(sum, 3_500_000, "{history}");
+}
+
+/// Rule CONFIG-3: a network file from before a growth stays valid.
+#[test]
+fn commands_with_an_older_network_file_include_an_added_shard() {
+    let devnet = TestDevnet::start_with_options("--shards 1 --gateways 1");
+    let root = devnet.root.path();
+    fs::copy(root.join("net/network.toml"), root.join("old.toml")).unwrap();
+    devnet.run("devnet grow --dir net --shards 2");
+    let fees = devnet.run(
+        "reserve --dir fees collect-fees --network old.toml --mnemonics net/treasury/mnemonic",
+    );
+    assert_eq!(fees["shards"][1]["earned"], "0.00", "{fees}");
+
+    // Other tests cover the verdict.
+    let output = build_command(root, "status --network old.toml --safe-to-stop shard-1-0").output();
+    let verdict: Value = serde_json::from_slice(&output.unwrap().stdout).unwrap();
+    assert_eq!(verdict.get("error"), None);
+    assert_error(
+        root,
+        "recovery propose --network old.toml --chain shard-1 proposal.bin",
+        "needs no recovery",
+    );
+
+    let chain = ChainId::Shard(ShardId(1));
+    let old_key = hex::encode(
+        devnet.open().network().list_endpoints(chain)[0]
+            .public_key
+            .0,
+    );
+    let new_node = devnet
+        .run("genesis init-node --dir new-node --chain shard-1 --operator east --host 127.0.0.1");
+    let new_key = new_node["public_key"].as_str().unwrap();
+    devnet.run(&format!(
+        "committee propose --network old.toml change.toml --old-key {old_key} --new-key {new_key}"
+    ));
+    let approved = devnet.run("committee approve --network old.toml change.toml --key-file net/processes/shard-1-1/node.key");
+    assert_eq!(approved["approval_count"], 1);
 }
