@@ -129,6 +129,16 @@ fn format_timestamp(timestamp_ms: u64) -> jiff::Timestamp {
     jiff::Timestamp::from_second(seconds).unwrap_or(jiff::Timestamp::MAX)
 }
 
+/// Lists all of the ascending `line_numbers`, such as `2-5, 9`.
+fn format_line_ranges(line_numbers: &[u64]) -> String {
+    let ranges =
+        (line_numbers.chunk_by(|left, right| left + 1 == *right)).map(|range| match range {
+            [first, .., last] => format!("{first}-{last}"),
+            _ => range[0].to_string(),
+        });
+    Vec::from_iter(ranges).join(", ")
+}
+
 fn join_messages(errors: &[impl ToString]) -> String {
     const MAX_MESSAGE_COUNT: usize = 50;
     let mut messages: Vec<_> = errors
@@ -428,6 +438,11 @@ pub enum WalletError {
         "an earlier wallet had a payment of this id or invoice in transit at its last move to this one; repeat that move, which frees the id if the payment has come back"
     )]
     InheritedIdInTransit,
+    #[error(
+        "an earlier wallet, which has moved to this one, has paid these lines under this id, or had them in transit: {}; remove them, and repeat the payroll with the same id",
+        format_line_ranges(line_numbers)
+    )]
+    InheritedWages { line_numbers: Vec<u64> },
     #[error(
         "line {line_number}: an earlier wallet, which has moved to this one, may have paid this address; a payroll without an id could repeat its wages, so check that wallet's history, and pass a new id for a new pay period"
     )]

@@ -156,6 +156,7 @@ impl WalletCommand {
             serve::limit_arena_count();
         }
         let has_allow_delay = self.action.has_allow_delay();
+        let is_move = matches!(self.action, Action::Move(_));
         block_on(async {
             let open_wallet_or_till = || location.open_wallet();
             let open_wallet = async || {
@@ -252,7 +253,12 @@ impl WalletCommand {
                 }
             }
         })
-        .or_else(|error| Failure::report_error(error, has_allow_delay))
+        .or_else(|error| {
+            // No option lets a stale wallet move.
+            let needs_fence =
+                is_move && matches!(error.downcast_ref(), Some(WalletError::Stale { .. }));
+            Failure::report_error(error, has_allow_delay && !needs_fence)
+        })
     }
 }
 

@@ -199,7 +199,7 @@ fn build_move_report(successor: &Wallet, directory: &Path, report: &MoveReport) 
     }
     for id in &report.unfinished_payrolls {
         text += &format!(
-            "\nPayroll \"{id}\" was unfinished at the move, and neither wallet continues it. Remove from its file the wages that the `history` of either wallet shows as settled, and pay the rest once from the new wallet, under a new --id.\n"
+            "\nPayroll \"{id}\" was unfinished at the move. Repeat it in the new wallet with the same --id, which names the rows that the old wallet has paid, and pays the rest once you have removed those.\n"
         );
     }
     text += &describe_unpaid_wages(&report.unpaid_wages, true);

@@ -240,7 +240,7 @@ pub(super) fn describe_unpaid_wages(wages: &[UnpaidWage], has_moved: bool) -> St
     }
     let advice = match has_moved {
         true => {
-            "the new wallet has not paid these amounts to these addresses, so pay them there, under a new id"
+            "the new wallet has not paid these amounts to these addresses, so repeat their payroll there, with the same id"
         }
         false => "repeat or amend their payroll, or record another payment with `mark-paid`",
     };

@@ -8,7 +8,7 @@ use shardnote_protocol::{
 };
 use shardnote_wallet_core::{
     Operation, PartSelector, PaymentOptions, PaymentRequest, PaymentState, PaymentStatus, Wage,
-    WaitTarget,
+    WaitTarget, WalletError,
 };
 
 use crate::{
@@ -334,4 +334,44 @@ async fn default_request_of_one_light_wallet_is_no_payee_of_another() {
         .unwrap();
     let refusal = new.plan_payroll(None, wages, &options).await;
     assert_eq!(refusal.unwrap_err().code(), "ambiguous_payroll");
+}
+
+#[tokio::test(start_paused = true)]
+async fn successor_pays_only_the_rest_of_an_unfinished_payroll() {
+    for kind in KINDS {
+        let (world, options) = (World::start().await, build_options(WaitTarget::Settled));
+        let old = world.create_funded_wallet_of(kind, 100).await;
+        let mut wages = build_wages(&world, 2);
+        wages[0].payee = world.create_payee(HOME_SHARD);
+        let run_payroll = async |device: &Device, wages: &[Wage]| {
+            let plan = device
+                .plan_payroll("january".parse().ok(), wages.to_vec(), &options)
+                .await?;
+            device
+                .run_payroll(&plan, &options)
+                .await
+                .map(|()| plan.due_count)
+        };
+        world.start_refunds(REMOTE_SHARD).await;
+        run_payroll(&old, &wages).await.unwrap();
+        let new = restore_device(&move_wallet(&old, kind).await).await;
+        world.cut_off_chains(&[]);
+        world.wait_for_epochs(6).await;
+        assert_eq!(
+            try_payment(&new, "january", &wages[1].payee).await,
+            "inherited_id"
+        );
+        for expected_due_count in [1, 0] {
+            let refusal = run_payroll(&new, &wages).await.unwrap_err();
+            assert!(
+                matches!(&refusal, WalletError::InheritedWages { line_numbers } if line_numbers == &[1]),
+                "{refusal}"
+            );
+            assert_eq!(
+                run_payroll(&new, &wages[1..]).await.unwrap(),
+                expected_due_count
+            );
+        }
+        assert_eq!(new.read_status("january").await, PaymentStatus::Settled);
+    }
 }

@@ -98,7 +98,7 @@ define_error_codes! {
         "The network's history lacks a block that the wallet has verified. The directory gives no more answers; restore the wallet into a new one.",
     Self::IncomingId { .. } => InvalidInput "incoming_id"
         "The id is that of a request or an incoming payment, and only an outgoing payment can be cancelled.",
-    Self::InheritedId | Self::InheritedIdInTransit => Conflict "inherited_id"
+    Self::InheritedId | Self::InheritedIdInTransit | Self::InheritedWages { .. } => Conflict "inherited_id"
         "A wallet that has moved to this one has paid or cancelled the id or the invoice, had its payment in transit, or has issued the order. That wallet shows its status.",
     Self::InheritedOrdersOpen => Conflict "inherited_orders_open"
         "A wallet that has moved to this one may have issued the order. Pass `--new-sale`, or run `requests --close-inherited`.",

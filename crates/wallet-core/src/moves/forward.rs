@@ -8,6 +8,7 @@ use super::report::is_paid_to;
 use crate::{
     Wallet,
     error::{Result, WalletError},
+    fence::PassedFence,
     payment::Balance,
     plan::{
         DueRequest, Job, Operation, PaymentIdOrigin, PaymentRequest, Step, check_lag,
@@ -24,13 +25,16 @@ use crate::{
 /// The second round forwards what has arrived or come back during the first.
 const MAX_ROUND_COUNT: usize = 2;
 
-/// Syncs and ends the pending transactions. It fails unless `payer` then has everything that was saved
-/// before the call, because each step of a move relies on what the ledger lacks.
-pub(super) async fn sync_past_fence(payer: &Payer, options: &PaymentOptions) -> Result<()> {
-    match finish_pending_transactions(payer, options).await?.is_stale {
-        true => Err(payer.context.account.build_stale_error()),
-        false => Ok(()),
-    }
+/// Syncs and ends the pending transactions. Each step of a move relies on what the ledger lacks, so no
+/// option lets it continue in a stale wallet.
+pub(super) async fn sync_past_fence(
+    payer: &Payer,
+    options: &PaymentOptions,
+) -> Result<PassedFence> {
+    (payer
+        .context
+        .pass_fence(finish_pending_transactions(payer, options)))
+    .await
 }
 
 /// Pays `target` the clear and the private balance of `wallet`. The successor gets the ids before the
@@ -56,7 +60,7 @@ pub(super) async fn forward_money(
         .write_store(|store| store.set_successor_active(true)))
     .await?;
     for round_index in 0..=MAX_ROUND_COUNT {
-        sync_past_fence(payer, options).await?;
+        let fence = sync_past_fence(payer, options).await?;
         let state = target.state;
         let snapshot = payer.context.read_store(move |store| {
             store.check_move_allowed(state)?;
@@ -65,7 +69,7 @@ pub(super) async fn forward_money(
         let (inheritance, balance) = snapshot.await?;
         (successor
             .context
-            .write_store(move |store| store.replace_inheritance(&inheritance, state)))
+            .write_store(move |store| store.replace_inheritance(&inheritance, state, &fence)))
         .await?;
         if round_index == MAX_ROUND_COUNT {
             break;

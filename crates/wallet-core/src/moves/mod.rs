@@ -26,6 +26,7 @@ use crate::{
     Wallet,
     account::check_shard,
     error::{Result, WalletError},
+    fence::PassedFence,
     spend::{Payer, PaymentOptions},
     store::{MoveState, Store, Successor},
 };
@@ -73,7 +74,7 @@ impl Moves<'_> {
         check_shard(self.0.genesis(), shard)?;
         let first_day = payer.context.write_store(move |store| {
             if store.read_move_state()?.is_none()
-                && let Some(id) = report::list_unfinished_payrolls(store)?.first()
+                && let Some(id) = store.list_unfinished_payrolls()?.first()
             {
                 return Err(WalletError::from_invalid_argument(format!(
                     "payroll \"{id}\" has unpaid wages; finish or cancel it before the move"
@@ -180,12 +181,11 @@ impl Moves<'_> {
         })?;
         let (payer, successor_payer) = (self.0.payer(), successor.payer());
         (payer.context.write_store(|store| store.record_move_start())).await?;
-        // A successor that any of its copies has moved to a new mnemonic may be stolen.
-        forward::sync_past_fence(successor_payer, options).await?;
-        let successor_state = successor.moves().read_state().await?;
-        if successor_state.is_some_and(|state| state.derived_first_day.is_none()) {
-            return Err(build_moved_successor_error());
-        }
+        let fence = forward::sync_past_fence(successor_payer, options).await?;
+        (successor
+            .context()
+            .read_store(move |store| check_successor(store, &fence)))
+        .await?;
         forward::forward_money(self.0, successor_payer, &target, options).await?;
         let is_inherited = forward::complete_inheritance(payer, successor_payer).await?;
         forward::save_inherited_ids(successor_payer, options).await?;
@@ -228,6 +228,14 @@ impl Moves<'_> {
             .read_store(|store| store.read_successor());
         let account = &wallet.payer().context.account;
         Ok((successor.await?).filter(|successor| account.owns_address(&successor.request.address)))
+    }
+}
+
+/// Refuses a successor that any of its copies has moved to a new mnemonic, because it may be stolen.
+fn check_successor(store: &Store, _: &PassedFence) -> Result<()> {
+    match store.read_move_state()? {
+        Some(state) if state.derived_first_day.is_none() => Err(build_moved_successor_error()),
+        _ => Ok(()),
     }
 }
 

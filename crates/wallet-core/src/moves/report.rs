@@ -1,6 +1,6 @@
 //! What a move has achieved, and what needs its user's attention. Every front end shows this one report.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::sync::Arc;
 
 use serde::Serialize;
 use shardnote_protocol::{amount::Amount, chain::ShardId, text::PaymentId};
@@ -12,8 +12,8 @@ use crate::{
     payment::Payment,
     payroll::UnpaidWage,
     spend::Payer,
-    status::{Direction, PaymentState, PaymentStatus},
-    store::{MoveState, PayrollVersion, Store},
+    status::{Direction, PaymentStatus},
+    store::{MoveState, Store},
 };
 
 /// The result of [`super::Moves::continue_move`]. The fields are the keys of its JSON form.
@@ -37,7 +37,7 @@ pub struct MoveReport {
     pub has_incomplete_move: bool,
     /// The standing requests and addresses whose payers need a new one.
     pub payers: Vec<IncomeSource>,
-    /// The payrolls with a refunded or unsent wage. Neither wallet continues them.
+    /// The payrolls with a refunded or unsent wage. The successor pays the rest under the same id.
     pub unfinished_payrolls: Vec<String>,
     /// The refunded wages whose amount the successor has not paid to their address.
     pub unpaid_wages: Vec<UnpaidWage>,
@@ -115,25 +115,6 @@ pub(super) fn read_outflow(store: &Store, successor: Option<&Account>) -> Result
     Ok(outflow)
 }
 
-/// Returns the payrolls that owe a wage which is unsent or refunded, or that need a further run.
-pub(super) fn list_unfinished_payrolls(store: &Store) -> Result<BTreeSet<PaymentId>> {
-    let mut unfinished_ids = BTreeSet::new();
-    for id in store.list_started_payrolls()? {
-        let history = store.read_payroll_history(&id)?;
-        // Rule LOCK-12: the ledger may lack the number of an earlier release's wages.
-        let lacks_count = matches!(history.version, PayrollVersion::Legacy(_))
-            && history.version.wage_count().is_none();
-        if (history.has_unsent_wage() && !history.is_cancelled && !lacks_count)
-            || history.has_due_barrier
-            || !store.list_owed_refunds(&history)?.is_empty()
-            || history.compute_state(store.account) == PaymentState::Conflict
-        {
-            unfinished_ids.insert(id);
-        }
-    }
-    Ok(unfinished_ids)
-}
-
 fn list_ids_in_transit(store: &Store) -> Result<Vec<String>> {
     let sql = "SELECT DISTINCT id FROM payments WHERE status = 'saved' AND id IS NOT NULL";
     (store.sql).query_rows(sql, &[], |row| {
@@ -160,7 +141,7 @@ pub(super) async fn read_report(
     let successor = Arc::clone(&successor.context.account);
     let read_predecessor = move |store: &Store| {
         let moved = sum_moved_amounts(store, &successor)?;
-        let payroll_ids = list_unfinished_payrolls(store)?;
+        let payroll_ids = store.list_unfinished_payrolls()?;
         Ok(MoveReport {
             has_moved: is_inherited && (moved.0 > 0 || unsaved_id_count == 0),
             shard: successor.shard,

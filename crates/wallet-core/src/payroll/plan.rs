@@ -163,13 +163,14 @@ pub(crate) async fn plan_payroll(
         let (matching, id, rows) = (Matching::new(store, &file)?, &file.id, &file.rows);
         let due_rows = || matching.list_due_rows(rows).map(|(row, _)| row);
         check_due_rows(store, id, due_rows(), errors)?;
+        store.check_wages_not_inherited(id, due_rows())?;
         let mut work = PayrollWork {
             id: id.clone(),
             revision: select_revision(store, &file, &matching, amends_revision)?,
             outputs: matching.list_due_outputs(store, rows, |_| true)?,
         };
         if work.revision.is_some() || !work.outputs.is_empty() {
-            store.check_chosen_id(id)?;
+            store.check_payroll_ownership(id)?;
         }
         check_earlier_payments(store, rows, &matching, file.is_id_derived, repay_refunded)?;
         matching.record_employees(store, &file, false)?;

@@ -47,7 +47,10 @@ pub fn plan_request(
         operation,
     } = request;
     if operation.moves_money() {
-        store.check_payable_id(&id, id_origin)?;
+        match is_single_payment(&operation) {
+            true => store.check_payable_id(&id, id_origin)?,
+            false => store.check_payroll_ownership(&id)?,
+        }
     }
     for resource in &resources {
         if store.find_lock_holder(resource)?.is_some() {
@@ -75,13 +78,17 @@ pub fn plan_request(
     })
 }
 
-/// Refuses a single payment, which has only `part_index` 0, under the id of a payroll.
-fn check_payroll_id(store: &Store, id: &PaymentId, operation: &Operation) -> Result<()> {
-    let is_single_payment = match operation {
+/// A single payment has only `part_index` 0.
+fn is_single_payment(operation: &Operation) -> bool {
+    match operation {
         Operation::Private(outputs) => outputs.iter().all(|output| output.part_index == 0),
         _ => true,
-    };
-    if !is_single_payment {
+    }
+}
+
+/// Refuses a single payment under the id of a payroll.
+fn check_payroll_id(store: &Store, id: &PaymentId, operation: &Operation) -> Result<()> {
+    if !is_single_payment(operation) {
         return Ok(());
     }
     let parts = store.list_parts(id)?;

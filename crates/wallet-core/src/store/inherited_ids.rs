@@ -22,6 +22,7 @@ use super::{
 };
 use crate::{
     error::{Result, WalletError},
+    fence::PassedFence,
     intent::IntentState,
     order_tag::{
         OrderTag, derive_id_diversifier, derive_invoice_payment_id, derive_order_id, get_order_tag,
@@ -68,6 +69,12 @@ fn compute_id_digest(id: &PaymentId) -> IdDigest {
     *digest.0.first_chunk().expect("a digest has 32 bytes")
 }
 
+/// Stands for the wages of the unfinished payroll `id` to `address`, or for that id without one.
+fn compute_payroll_digest(id: &PaymentId, address: Option<&Address>) -> IdDigest {
+    let digest = Digest::from_value("shardnote 5 inherited payroll", &(id, address));
+    *digest.0.first_chunk().expect("a digest has 32 bytes")
+}
+
 /// Rule REQ-1: an address without a terms marker shares its invoice with the others of its order. The
 /// default requests of all light wallets have one order tag, and belong to no order.
 fn compute_invoice_digest(address: &Address) -> IdDigest {
@@ -111,7 +118,8 @@ impl Store<'_> {
             let keys = TillSecret::derive(&account.viewing_key, till.index).derive_local_keys();
             (till.owner.to_bytes(), keys.viewing_key().diversifier_key)
         }));
-        let mut undecided_digests = BTreeSet::new();
+        let (mut undecided_digests, continuable_ids) =
+            (BTreeSet::new(), self.list_continuable_payrolls()?);
         for payment in self.list_payments()? {
             if payment.direction == Direction::Incoming {
                 if let Some(address) = payment.address() {
@@ -134,6 +142,13 @@ impl Store<'_> {
                 _ => &mut undecided_digests,
             };
             set.extend(payment.address().map(compute_invoice_digest));
+            if continuable_ids.contains(&payment.id) {
+                set.extend(
+                    [None, payment.address()]
+                        .map(|address| compute_payroll_digest(&payment.id, address)),
+                );
+                continue;
+            }
             set.insert(compute_id_digest(
                 &payment.cancelled_id().unwrap_or(payment.id),
             ));
@@ -153,12 +168,13 @@ impl Store<'_> {
         self.sql.query_rows(sql, &[], |row| row.get_blob(0))
     }
 
-    /// Like [`Self::insert_inheritance`], and releases what its wallet no longer has in transit. That
-    /// wallet must have passed a fence before `inheritance` was read.
+    /// Like [`Self::insert_inheritance`], and releases what its wallet no longer has in transit. The fence
+    /// is of that wallet, and has passed before `inheritance` was read.
     pub(crate) fn replace_inheritance(
         &self,
         inheritance: &Inheritance,
         state: MoveState,
+        _: &PassedFence,
     ) -> Result<()> {
         self.release_undecided_ids(inheritance.tag)?;
         self.insert_inheritance(inheritance, state)
@@ -261,7 +277,46 @@ impl Store<'_> {
             return Ok(());
         }
         self.check_not_inherited(compute_id_digest(id))?;
+        match self.check_not_inherited(compute_payroll_digest(id, None)) {
+            Err(WalletError::InheritedId | WalletError::InheritedIdInTransit)
+                if self.read_payroll_state(id, false)?.is_some() => {}
+            result => result?,
+        }
         self.check_not_moved()
+    }
+
+    /// Like [`Self::check_chosen_id`], for a payroll, which may continue that of a predecessor.
+    pub(crate) fn check_payroll_ownership(&self, id: &PaymentId) -> Result<()> {
+        self.check_not_inherited(compute_id_digest(id))?;
+        self.check_not_moved()?;
+        self.check_inheritance_complete()
+    }
+
+    /// Fails with the lines of those `rows` whose address a predecessor's unfinished payroll `id` has paid,
+    /// or may still.
+    pub(crate) fn check_wages_not_inherited<'a>(
+        &self,
+        id: &PaymentId,
+        rows: impl Iterator<Item = &'a (u64, PlannedOutput)>,
+    ) -> Result<()> {
+        let is_refused = |address| {
+            let digest = compute_payroll_digest(id, address);
+            Ok::<_, WalletError>(self.is_inherited(digest)? || self.is_undecided(digest)?)
+        };
+        if !is_refused(None)? {
+            return Ok(());
+        }
+        let mut line_numbers = Vec::new();
+        for (line_number, output) in rows {
+            if is_refused(Some(&output.address))? {
+                line_numbers.push(*line_number);
+            }
+        }
+        line_numbers.sort_unstable();
+        match line_numbers.is_empty() {
+            true => Ok(()),
+            false => Err(WalletError::InheritedWages { line_numbers }),
+        }
     }
 
     /// Fails if a predecessor has paid the invoice with `address`.

@@ -35,6 +35,7 @@ mod successor;
 mod tags;
 mod tills;
 mod undecided_ids;
+mod unfinished_payrolls;
 mod wages;
 
 pub(crate) use self::{
