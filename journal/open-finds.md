@@ -25,7 +25,6 @@ Models that tested or fixed the product found these.
 | With `--base-port`, the web wallet's port is outside the devnet's range | By its author |
 | With 3 seats of a shard down and a fourth slowed 8 s before, 30 transfers were refused | Once, on a saturated machine |
 | `catch-up` now restarts its gateways after damaging their table files, because new pages stay in the cache. `evicts_conflicts_overdrafts_and_expired_transactions` uses an affordable debit after the gap, because lazy verification can refuse the unaffordable one at once. A reader who wrote neither product change made both edits | In the test suite |
-| A claims dry run accepts a `Total` row, and an unclosed quote that drops later rows. Only `--total` finds them | On real processes |
 | `claims reclaim --all` counts earlier reclaims in its result, and `move` does not mention open codes | On real processes |
 | `reserve sign` exits with 0 whether or not its order was saved, and a stopped officer's old approval wastes one attempt of 240 s | On real processes |
 | `reserve redeem` with the id of a later tranche blocks that tranche's shield | On real processes |

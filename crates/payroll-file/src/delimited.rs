@@ -1,45 +1,29 @@
 //! Comma-, semicolon- and tab-separated text.
 
-use chardetng::{EncodingDetector, Iso2022JpDetection, Utf8Detection};
+use std::io;
+
 use encoding_rs::Encoding;
 
 use crate::{
     MAX_COLUMN_COUNT,
     error::{PayrollFileError, RowError},
     table::{Cell, Row, Table},
+    text::{DELIMITERS, TextEncoding, create_csv_reader},
 };
-
-const DELIMITERS: [char; 3] = [',', ';', '\t'];
 
 pub(crate) fn read_table(
     contents: &[u8],
     encoding: Option<&'static Encoding>,
 ) -> Result<Table, PayrollFileError> {
-    let detect_encoding = || {
-        let mut detector = EncodingDetector::new(Iso2022JpDetection::Deny);
-        detector.feed(contents, true);
-        detector.guess(None, Utf8Detection::Allow)
-    };
-    let is_encoding_named = encoding.is_some() || Encoding::for_bom(contents).is_some();
-    let (text, encoding, has_errors) = encoding.unwrap_or_else(detect_encoding).decode(contents);
-    if has_errors {
-        return Err(PayrollFileError::InvalidText {
-            encoding: encoding.name(),
-        });
-    }
-    let text = text.replace("\r\n", "\n").replace('\r', "\n");
-
+    let encoding = TextEncoding::detect(contents, encoding)?;
+    let text = io::read_to_string(encoding.decode(contents))?;
     let delimiter = find_delimiter(&text);
-    let mut reader = csv::ReaderBuilder::new()
-        .delimiter(delimiter as u8)
-        .has_headers(false)
-        .flexible(true)
-        .from_reader(text.as_bytes());
+    let mut reader = create_csv_reader(text.as_bytes(), delimiter);
     let mut table = Table {
-        encoding: Some(encoding),
+        encoding: Some(encoding.encoding),
         delimiter: Some(delimiter),
         lacks_final_line_break: !text.ends_with('\n'),
-        is_encoding_guessed: !is_encoding_named && encoding != encoding_rs::UTF_8,
+        is_encoding_guessed: encoding.is_guessed,
         ..Table::default()
     };
     for record in reader.records() {

@@ -1,5 +1,7 @@
 //! Why a payroll file is refused. Messages quote the clerk's own cells, so do not log them.
 
+use std::io;
+
 use shardnote_protocol::{
     amount::{Amount, AmountError},
     text::TextError,
@@ -58,9 +60,25 @@ pub enum PayrollFileError {
     UnknownColumn { role: &'static str, name: String },
     #[error("the wages of the file sum to {sum}, but --total={total}; nothing was paid")]
     ControlTotalMismatch { sum: Amount, total: Amount },
+    #[error("the file is a workbook; save it as CSV")]
+    UnsupportedWorkbook,
+    #[error("the file must have a header with exactly one column named {name:?}")]
+    MissingColumn { name: &'static str },
+    #[error("the file cannot be read: {cause}")]
+    Unreadable { cause: String },
     /// Every invalid row with its line number.
     #[error("{}", describe_rows(.0))]
     Rows(Vec<(u64, RowError)>),
+}
+
+impl From<io::Error> for PayrollFileError {
+    fn from(error: io::Error) -> Self {
+        error
+            .downcast()
+            .unwrap_or_else(|error: io::Error| Self::Unreadable {
+                cause: error.to_string(),
+            })
+    }
 }
 
 fn describe_rows(rows: &[(u64, RowError)]) -> String {
@@ -155,6 +173,21 @@ pub enum RowError {
     TotalMismatch { stated: Amount, sum: Amount },
     #[error("the sum of the amounts up to here exceeds the maximum amount")]
     TotalTooLarge,
+    #[error("the row has {cell_count} cells, and the header {column_count}")]
+    CellCountMismatch {
+        cell_count: usize,
+        column_count: usize,
+    },
+    #[error("a quote is not closed, so one cell holds the following rows")]
+    UnclosedQuote,
+    #[error("the reference is invalid: {0}")]
+    BadReference(TextError),
+    #[error(
+        "the file is not UTF-8, and the reference reads {0:?} only if it is {1}; name its encoding with --encoding, or save it as CSV UTF-8"
+    )]
+    AmbiguousReference(String, &'static str),
+    #[error("the totals row says {stated}, but the rows above it sum to {sum}")]
+    BalanceTotalMismatch { stated: Amount, sum: Amount },
 }
 
 impl RowError {

@@ -1,10 +1,12 @@
-//! Reads a payroll from a CSV or .xlsx file as clerks save it.
+//! Reads a payroll from a CSV or .xlsx file as clerks save it, and streams a file of opening balances.
 //!
 //! The whole file is validated before anything is returned. Whatever could be read in two ways
 //! is refused with its line and cause, and no amount passes through floating point. Text that
 //! is not known to be harmless becomes a [`Doubt`], which a control total resolves.
 
+mod amounts;
 mod annotations;
+mod balances;
 mod columns;
 mod completeness;
 mod control;
@@ -21,6 +23,7 @@ mod remarks;
 mod rows;
 mod shifts;
 mod table;
+mod text;
 mod totals;
 mod words;
 mod workbook;
@@ -29,6 +32,7 @@ use std::fmt;
 
 use shardnote_protocol::{amount::Amount, text::Memo};
 
+pub use balances::{BalanceFormat, BalanceRow};
 pub use control::Doubt;
 pub use encoding_rs::Encoding;
 pub use error::{PayrollFileError, RowError};

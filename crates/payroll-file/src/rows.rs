@@ -1,21 +1,19 @@
 //! Classifies and validates every row. A row with content is paid, refused or listed as skipped.
 
-use shardnote_protocol::{
-    amount::{Amount, AmountError},
-    text::Memo,
-};
+use shardnote_protocol::{amount::Amount, text::Memo};
 
 use crate::{
     MAX_ROW_COUNT, Payroll, PayrollRow, ReadOptions, Reading, SkippedRow,
+    amounts::AmountParser,
     columns::{Columns, format_column_letters},
     control::{ClassifiedRows, list_doubts},
     error::{PayrollFileError, RowError},
     headers::{HeaderKind, classify_header, classify_header_loosely, has_quantity_symbol},
     margins::Sums,
-    number::{DecimalSeparator, Number, is_currency_label},
+    number::Number,
     persons::{AddressRows, list_unread_indexes},
     shifts::ShiftDetector,
-    table::{Cell, CellKind, Row, Table, fold_label},
+    table::{CellKind, Row, Table, fold_label},
     totals::{is_totals_label, list_totals_with_address},
 };
 
@@ -43,10 +41,7 @@ struct TotalsRow<'a> {
 struct RowReader<'a, P> {
     columns: &'a Columns<'a>,
     shift_detector: Option<ShiftDetector<'a>>,
-    separator: Option<DecimalSeparator>,
-    /// Whether the user or a cell has shown that `1.250` can be a number with 3 decimal places.
-    allows_three_decimals: bool,
-    currency: String,
+    amounts: AmountParser,
     currency_index: Option<usize>,
     /// The first text of the column `currency_index`.
     listed_currency: Option<String>,
@@ -79,24 +74,20 @@ pub(crate) fn read_rows<P>(
         row.line_number < header_line_number
             && (address.is_empty() || is_count || Number::from_cell(amount).is_none())
     };
-    let mut unambiguous_amounts = (table.rows.iter().filter(|row| !is_title(row)))
-        .filter_map(|row| Number::from_cell(row.get_cell(columns.amount_index)))
-        .filter_map(|number| Some((number.implied_separator()?, number)));
-    let has_three_decimals = (unambiguous_amounts.clone())
-        .any(|(separator, number)| number.count_decimals(separator) == 3);
-    let implied_separator = unambiguous_amounts.next().map(|(separator, _)| separator);
+    let mut amounts = AmountParser::new(options.decimal_separator);
+    for row in table.rows.iter().filter(|row| !is_title(row)) {
+        amounts.observe_cell(row.get_cell(columns.amount_index));
+    }
     let mut reader = RowReader {
         columns,
         shift_detector: ShiftDetector::new(table, columns, options.decimal_separator),
-        separator: options.decimal_separator.or(implied_separator),
-        allows_three_decimals: has_three_decimals || options.decimal_separator.is_some(),
+        amounts,
         currency_index: (columns.list_other_indexes()).find(|&index| {
             CURRENCY_HEADERS.contains(&fold_label(columns.get_label(index)).as_str())
         }),
         address_rows: AddressRows::new(columns, options.allows_shared_address),
         conflicting_header_line_number: None,
         skipped_rows: Vec::new(),
-        currency: String::new(),
         listed_currency: None,
         totals_rows: Vec::new(),
         wages: Vec::new(),
@@ -244,7 +235,7 @@ impl<'a, P> RowReader<'a, P> {
             return Err(RowError::MisplacedAddress);
         }
         if Number::from_cell(amount).is_some() {
-            let stated = self.parse_amount(amount)?;
+            let stated = self.amounts.parse_amount(amount)?;
             if stated == 0 && !is_labelled {
                 self.skipped_rows.push(row);
                 return Ok(());
@@ -326,7 +317,7 @@ impl<'a, P> RowReader<'a, P> {
             let reference = format_cell_reference(row, self.columns.amount_index);
             return Err(RowError::FormattedAmount(reference));
         }
-        let amount = self.parse_amount(cell)?;
+        let amount = self.amounts.parse_amount(cell)?;
         if amount == 0 {
             return Err(RowError::ZeroAmount);
         }
@@ -355,32 +346,6 @@ impl<'a, P> RowReader<'a, P> {
             employee_number: join_cells(row, self.columns.number_index.as_slice()),
         });
         Ok(())
-    }
-
-    fn parse_amount(&mut self, cell: &Cell) -> Result<u64, RowError> {
-        if cell.text.is_empty() {
-            return Err(RowError::ZeroAmount);
-        }
-        let number = Number::from_cell(cell)
-            .filter(|number| number.currency.is_empty() || is_currency_label(&number.currency))
-            .ok_or_else(|| AmountError::Malformed(cell.text.clone()))?;
-        if self.currency.is_empty() {
-            self.currency.clone_from(&number.currency);
-        } else if !number.currency.is_empty() && number.currency != self.currency {
-            return Err(RowError::MixedCurrencies(
-                number.currency,
-                self.currency.clone(),
-            ));
-        }
-        let amount = number.parse(self.separator)?;
-        // From 1,000 on, the digits before the mark show that it does not group thousands.
-        match self
-            .separator
-            .filter(|_| !self.allows_three_decimals && amount < 100_000)
-        {
-            Some(separator) if number.count_decimals(separator) == 3 => number.parse(None),
-            _ => Ok(amount),
-        }
     }
 
     /// A totals row states the sum of all wages, or with a known label, of those since the last

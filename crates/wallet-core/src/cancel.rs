@@ -7,6 +7,7 @@ use shardnote_protocol::{
 };
 
 use crate::{
+    chosen_id::check_cancelled_id,
     error::{Result, WalletError},
     legacy::payment_ids::find_last_transfer,
     order_tag::{derive_order_id, find_lock_id},
@@ -48,6 +49,7 @@ fn select_step(store: &Store, id: &PaymentId) -> Result<CancellationStep> {
         }
     };
     if state.is_none_or(|state| !state.is_final()) {
+        check_cancelled_id(store, id)?;
         store.check_chosen_id(id)?;
     }
     let cancellation = store.read_part(&derive_cancellation_id(id), 0)?;

@@ -249,6 +249,8 @@ pub enum WalletError {
     ZeroAmount,
     #[error("the payment id is empty")]
     EmptyPaymentId,
+    #[error("id=\"{id}\" has a form that the wallet reserves for its own ids; nothing was paid")]
+    ReservedId { id: PaymentId },
     #[error(
         "insufficient funds: the private balance does not cover the amount plus fee={fee} for each transaction"
     )]
@@ -362,7 +364,7 @@ pub enum WalletError {
     #[error("the refunds of this sale would exceed what it has received")]
     RefundExceedsSale { returnable: Amount },
     #[error(
-        "the sale has no return address: its payer has declined to give one, or uses a release before 0.4.0"
+        "the sale has no return address: it is a wage, or its payer has declined to give one or uses a release before 0.4.0"
     )]
     NoReturnAddress,
     #[error("the return address has expired, day_count={day_count} days after the sale")]
@@ -482,9 +484,7 @@ pub enum WalletError {
         line_number: u64,
         cause: &'static str,
     },
-    #[error(
-        "the payroll needs an approval because of line {line_number}: {cause}; nothing was paid"
-    )]
+    #[error("the plan needs an approval because of line {line_number}: {cause}; nothing was paid")]
     ReviewRequired {
         line_number: u64,
         cause: ReviewCause,

@@ -9,7 +9,7 @@ use crate::{
     orders::RequestFinder,
     payment::Payment,
     receipt::ReceiptNumber,
-    spreadsheet::{escape_text, format_csv},
+    spreadsheet::{escape_identifier, escape_text, format_csv},
     status::{Direction, PaymentKind, PaymentStatus},
     store::{Employee, HistoryQuery, Store},
 };
@@ -159,7 +159,7 @@ pub fn format_history_csv(entries: &[HistoryEntry]) -> Vec<u8> {
             escape_text(entry.till.as_deref().unwrap_or_default()),
             format_receipt(entry.receipt),
             format_receipt(entry.return_of),
-            entry.employee.format_number_cell(),
+            escape_identifier(&entry.employee.number),
             escape_text(&entry.employee.name),
         ]
     });

@@ -24,6 +24,7 @@
 pub mod account;
 pub mod backend;
 mod cancel;
+mod chosen_id;
 mod clear_account;
 mod conflict;
 pub mod context;
@@ -109,7 +110,7 @@ pub mod types {
             PaymentReview, ProvenTransaction, Quote, Recovery, Sweeper, Transfer, TransferAmount,
             WaitTarget,
         },
-        spreadsheet::{CsvWriter, escape_text},
+        spreadsheet::{CsvWriter, escape_identifier, escape_text},
         status::{Direction, Outcome, PaymentKind, PaymentState, PaymentStatus, RequestStatus},
         store::{
             ChainLag, Employee, Finality, HistoryQuery, Lifetime, MoveState, PartSelector,

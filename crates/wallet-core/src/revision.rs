@@ -64,7 +64,7 @@ pub fn compute_wage_digest(address: &Address, amount: u64, memo: &Memo) -> Diges
 
 impl PlanDigest {
     /// `wage_digests` are values of [`compute_wage_digest`], in any order.
-    pub(crate) fn compute(account: &Account, id: &PaymentId, wage_digests: &[Digest]) -> Self {
+    pub fn compute(account: &Account, id: &PaymentId, wage_digests: &[Digest]) -> Self {
         let mut wage_digests = wage_digests.to_vec();
         wage_digests.sort_unstable();
         let key = &account.viewing_key.outgoing_key;

@@ -5,6 +5,9 @@ use std::io;
 /// Makes Excel read the file as UTF-8.
 const BYTE_ORDER_MARK: &str = "\u{feff}";
 
+/// A spreadsheet displays a longer integer with an exponent.
+const MAX_PLAIN_DIGIT_COUNT: usize = 11;
+
 /// Returns the CSV of `rows`, whose text cells have passed through [`escape_text`].
 pub fn format_csv<const N: usize>(
     header: [&str; N],
@@ -51,6 +54,17 @@ pub fn escape_text(text: &str) -> String {
         format!("{}{field}", if is_plain { "" } else { "'" })
     });
     fields.collect::<Vec<_>>().join(";")
+}
+
+/// Like [`escape_text`], for the number of an employee or a member. An integer that a spreadsheet keeps
+/// unchanged gets no apostrophe, so that it can be joined with the file that it came from.
+pub fn escape_identifier(text: &str) -> String {
+    let is_plain = text.len() <= MAX_PLAIN_DIGIT_COUNT
+        && (text.parse::<u64>()).is_ok_and(|number| number.to_string() == text);
+    match is_plain {
+        true => text.into(),
+        false => escape_text(text),
+    }
 }
 
 #[cfg(test)]

@@ -14,13 +14,13 @@ use shardnote_command::{
 };
 use shardnote_protocol::{amount::Amount, text::Memo};
 use shardnote_wallet::{
-    CsvWriter, PaymentOptions, Wallet, WalletError,
-    claims::{ClaimCode, ClaimEntry, ClaimReport, ClaimSetId, ClaimStatus, check_rows},
-    escape_text,
+    CsvWriter, PaymentOptions, PlanDigest, Wallet, WalletError,
+    claims::{ClaimCode, ClaimEntry, ClaimReport, ClaimSetId, ClaimStatus, ClaimTotal, check_rows},
+    escape_identifier,
 };
 
 use super::{
-    claims_file::read_rows, income::format_date, progress::ProgressPrinter,
+    claims_file::ClaimsFile, income::format_date, progress::ProgressPrinter,
     requests::render_qr_code, secrets,
 };
 
@@ -36,16 +36,7 @@ pub(super) struct ClaimsArguments {
 #[derive(Subcommand)]
 enum ClaimsAction {
     /// Fund one code for each row of a file, exactly once; repeat it to continue
-    Fund {
-        /// A CSV file with the columns `reference` and `amount`
-        file: PathBuf,
-        /// The sum of the amounts, from a source outside the file
-        #[arg(long, required_unless_present = "is_dry_run")]
-        total: Option<Amount>,
-        /// Check and price the file, and pay nothing
-        #[arg(long = "dry-run")]
-        is_dry_run: bool,
-    },
+    Fund(FundArguments),
     /// Write the links of all open codes. Whoever reads the file can take their money
     Export {
         #[arg(long = "output", value_name = "FILE")]
@@ -78,6 +69,21 @@ enum ClaimsAction {
 }
 
 #[derive(Args)]
+struct FundArguments {
+    #[command(flatten)]
+    file: ClaimsFile,
+    /// The sum of the amounts, from a source outside the file
+    #[arg(long, required_unless_present = "is_dry_run")]
+    total: Option<Amount>,
+    /// Check and price the file, print its plan_digest, and pay nothing
+    #[arg(long = "dry-run")]
+    is_dry_run: bool,
+    /// Fund the file only if it has this plan_digest. Rows that another set has funded need it
+    #[arg(long = "approve", value_name = "DIGEST")]
+    approved_digest: Option<PlanDigest>,
+}
+
+#[derive(Args)]
 struct LinkFormat {
     /// Make links that open the web wallet at this URL [default: `shardnote:` links]
     #[arg(long = "web-wallet", value_name = "URL", value_parser = parse_web_wallet_url)]
@@ -100,11 +106,7 @@ impl ClaimsArguments {
     pub async fn run_action(self, wallet: &Wallet) -> Result<Report> {
         let id = &self.id;
         match self.action {
-            ClaimsAction::Fund {
-                file,
-                total,
-                is_dry_run,
-            } => fund_file(wallet, id, &file, total, is_dry_run).await,
+            ClaimsAction::Fund(arguments) => fund_file(wallet, id, arguments).await,
             ClaimsAction::Export {
                 output_file,
                 format,
@@ -133,17 +135,23 @@ fn build_options(printer: &ProgressPrinter) -> PaymentOptions {
 async fn fund_file(
     wallet: &Wallet,
     id: &ClaimSetId,
-    file: &Path,
-    expected_total: Option<Amount>,
-    is_dry_run: bool,
+    FundArguments {
+        file,
+        total,
+        is_dry_run,
+        approved_digest,
+    }: FundArguments,
 ) -> Result<Report> {
     ensure!(!wallet.is_view_only(), WalletError::ViewOnly);
     let (claims, printer) = (wallet.claims(), ProgressPrinter::default());
     let options = build_options(&printer);
-    let totals = check_rows(|| read_rows(file))?;
-    expected_total.map_or(Ok(()), |total| totals.check_total(total))?;
-    let summary = claims.quote_funding(id, totals).await?;
-    let text = format!(
+    let format = file.detect_format()?;
+    let read_rows = || file.read_rows(&format);
+    let checked = check_rows(read_rows)?;
+    total.map_or(Ok(()), |total| checked.check_total(total))?;
+    let plan = claims.plan_funding(id, checked, read_rows()?).await?;
+    let summary = &plan.summary;
+    let mut text = format!(
         "Claim codes \"{id}\"\nFile:    {} rows, total {}\nTo fund: {} rows, total {}; {} for their redemptions, and about {} in fees\n",
         summary.row_count,
         summary.total,
@@ -153,19 +161,27 @@ async fn fund_file(
         summary.fees
     );
     if is_dry_run {
-        claims.compare_rows(id, read_rows(file)?, &options).await?;
+        plan.check_digest(approved_digest)?;
+        claims.compare_rows(&plan, read_rows()?, &options).await?;
+        text.extend(
+            summary
+                .warning
+                .iter()
+                .map(|warning| format!("Warning: {warning}\n")),
+        );
+        text += &format!("Digest:  plan_digest {}\n", summary.plan_digest);
         return Ok(Report::new(
             json!(summary),
             text + "Dry run: nothing was paid.",
         ));
     }
+    let approved = plan.approve_run(approved_digest)?;
     printer.start_payroll(summary.transaction_count as usize);
     let print_count =
         |count| print_progress(&format!("Funded {count} of {} rows", summary.row_count));
-    let funding = claims.fund_codes(id, read_rows(file)?, &options, print_count);
-    (funding.await).context(
-        "the run has stopped. A repetition funds no row twice, but another --id funds every row again, also those of a wallet that has moved to this one",
-    )?;
+    let funding = claims.fund_codes(approved, read_rows()?, &options, print_count);
+    (funding.await)
+        .context("the run has stopped. A repetition with the same --id funds no row twice")?;
     let text = text + "Every row is funded. `claims export` writes the codes.";
     Ok(Report::new(json!(summary), text))
 }
@@ -202,7 +218,11 @@ async fn export_codes(
         entries.retain(|entry| entry.status == ClaimStatus::Open);
         for (entry, code) in entries.iter().zip(claims.derive_codes(id, &entries).await?) {
             let link = code.to_link(network_id, format.web_wallet_url.as_deref());
-            writer.write_row([escape_text(&entry.reference), entry.value.to_string(), link])?;
+            writer.write_row([
+                escape_identifier(&entry.reference),
+                entry.value.to_string(),
+                link,
+            ])?;
         }
         Ok(())
     };
@@ -293,7 +313,7 @@ async fn report_codes(wallet: &Wallet, id: &ClaimSetId, path: Option<&Path>) -> 
         };
         for entry in entries {
             writer.write_row([
-                escape_text(&entry.reference),
+                escape_identifier(&entry.reference),
                 entry.amount.to_string(),
                 entry.status.to_string(),
                 entry.value.to_string(),
@@ -319,6 +339,10 @@ fn format_report(id: &ClaimSetId, report: &ClaimReport) -> String {
         ("reclaimed", report.reclaimed),
     ] {
         text += &format!("{label:<12}{:>10}{:>18}\n", total.count, total.amount);
+    }
+    if report.undetermined.count > 0 {
+        let ClaimTotal { count, amount } = report.undetermined;
+        text += &format!("{:<12}{count:>10}{amount:>18}\n", "undetermined");
     }
     text + &format!(
         "{:<22}{:>18}\n{:<12}{:>10}{:>18}\nThe codes also got {} for the fees of their redemptions.",

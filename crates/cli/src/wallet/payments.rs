@@ -148,7 +148,10 @@ impl SendArguments {
         };
         let payee = PaymentUri::parse_payee(&self.to, wallet.genesis().id())?;
         let (id, id_origin) = match self.id {
-            Some(id) => (id, PaymentIdOrigin::Chosen),
+            Some(id) => (
+                wallet.choose_payment_id(id, Some(&payee)).await?,
+                PaymentIdOrigin::Chosen,
+            ),
             None => (
                 wallet.select_payment_id(&payee).await?,
                 PaymentIdOrigin::Implicit,
@@ -284,6 +287,10 @@ impl WaitArguments {
         id: Option<PaymentId>,
         operation: Operation,
     ) -> Result<Report> {
+        let id = match id {
+            Some(id) => Some(wallet.choose_payment_id(id, None).await?),
+            None => None,
+        };
         let request = PaymentRequest::from_command(id, operation);
         self.pay_request(wallet, request.into()).await
     }

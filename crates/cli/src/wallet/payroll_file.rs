@@ -28,21 +28,28 @@ pub(super) struct FormatArguments {
     /// The header or letter of the column of employee numbers [default: detected]
     #[arg(long, value_name = "COLUMN")]
     number_column: Option<String>,
-    /// What marks the decimal places: point or comma
-    #[arg(long, value_name = "SEPARATOR", value_parser = parse_decimal_separator)]
-    decimal_separator: Option<DecimalSeparator>,
+    #[command(flatten)]
+    text: TextArguments,
     /// The sheet of a workbook
     #[arg(long, value_name = "NAME")]
     sheet: Option<String>,
-    /// The encoding of a CSV file, such as GBK or windows-1252 [default: detected]
-    #[arg(long, value_name = "NAME", value_parser = parse_encoding)]
-    encoding: Option<&'static Encoding>,
     /// Pay different persons to one address
     #[arg(long = "allow-shared-address")]
     allows_shared_address: bool,
     /// The sum that is due, from a source other than the file. A file with another sum is refused
     #[arg(long, value_name = "AMOUNT")]
     pub total: Option<Amount>,
+}
+
+/// The options that claims files share.
+#[derive(Args)]
+pub(super) struct TextArguments {
+    /// What marks the decimal places: point or comma
+    #[arg(long, value_name = "SEPARATOR", value_parser = parse_decimal_separator)]
+    pub decimal_separator: Option<DecimalSeparator>,
+    /// The encoding of a CSV file, such as GBK or windows-1252 [default: detected]
+    #[arg(long, value_name = "NAME", value_parser = parse_encoding)]
+    pub encoding: Option<&'static Encoding>,
 }
 
 fn parse_encoding(label: &str) -> Result<&'static Encoding> {
@@ -73,9 +80,9 @@ impl FormatArguments {
             memo_column: self.memo_column,
             name_column: self.name_column,
             number_column: self.number_column,
-            decimal_separator: self.decimal_separator,
+            decimal_separator: self.text.decimal_separator,
             sheet: self.sheet,
-            encoding: self.encoding,
+            encoding: self.text.encoding,
             allows_shared_address: self.allows_shared_address,
             total: self.total,
         };

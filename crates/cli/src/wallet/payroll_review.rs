@@ -45,6 +45,10 @@ pub(super) fn describe_remedy(cause: &ReviewCause) -> String {
         ReviewCause::Repetition { .. } => {
             "to continue that payroll, pass its --id. If these wages are due a second time, review the file"
         }
+        ReviewCause::ClaimRepetition { .. } => {
+            "to continue that set, pass its --id. If these amounts are due a second time, review the file"
+        }
+        ReviewCause::ClaimsOfPredecessor => "compare the file with that wallet's `claims report`",
         ReviewCause::Unchecked(UncheckedCause::EarlierNamesUnknown) => {
             "--dry-run with the last payroll's file and --id stores its names. Or check the addresses yourself"
         }

@@ -7,12 +7,14 @@
 //! |---|---|
 //! | `code` | Derives codes and their addresses |
 //! | `rows`, `funding` | Checks a stream of rows, and pays it as a sequence of payrolls |
+//! | `repetition` | Finds another set that has funded the same rows |
 //! | `redemption` | Empties a code, for a member or for its issuer |
 //! | `report` | Lists the issuer's codes with their states |
 
 mod code;
 mod funding;
 mod redemption;
+mod repetition;
 mod report;
 mod rows;
 
@@ -27,10 +29,10 @@ use shardnote_wallet_core::{
 
 pub use self::{
     code::{ClaimCode, ClaimSetId},
-    funding::FundingSummary,
+    funding::{ApprovedFunding, FundingPlan, FundingSummary},
     redemption::{Reclamation, Redemption},
     report::{ClaimEntry, ClaimReport, ClaimStatus, ClaimTotal},
-    rows::{ClaimRow, RowTotals, check_rows},
+    rows::{CheckedRows, ClaimRow, check_rows},
 };
 
 /// The calls of an issuer and of a redeeming member.

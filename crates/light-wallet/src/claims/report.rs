@@ -27,6 +27,8 @@ pub enum ClaimStatus {
     InTransit,
     Redeemed,
     Reclaimed,
+    /// It was spent during an outage, and only the spending key shows whether that was refunded.
+    Undetermined,
 }
 
 /// One funded code, without its secret. The fields are the keys of its JSON form.
@@ -52,7 +54,7 @@ pub struct ClaimTotal {
     pub amount: Amount,
 }
 
-/// The amounts of the four statuses and `refund_fees` add up to `funded`. The fields are the keys of its
+/// The amounts of all statuses and `refund_fees` add up to `funded`. The fields are the keys of its
 /// JSON form.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, ToSchema)]
 pub struct ClaimReport {
@@ -64,6 +66,8 @@ pub struct ClaimReport {
     pub in_transit: ClaimTotal,
     pub redeemed: ClaimTotal,
     pub reclaimed: ClaimTotal,
+    /// Only a view-only wallet has such codes.
+    pub undetermined: ClaimTotal,
     pub refund_fees: Amount,
     /// What the issuer has paid into the codes besides `funded`.
     pub redemption_fees: Amount,
@@ -91,6 +95,7 @@ impl ClaimReport {
             ClaimStatus::InTransit => &mut self.in_transit,
             ClaimStatus::Redeemed => &mut self.redeemed,
             ClaimStatus::Reclaimed => &mut self.reclaimed,
+            ClaimStatus::Undetermined => &mut self.undetermined,
         };
         total.add_code(entry.value);
         self.funded.add_code(entry.amount);
@@ -245,6 +250,10 @@ impl Claims<'_> {
         let (mut entries, uncertain_codes) = context.read_store(read_entries).await?;
         for (index, diversifier) in uncertain_codes {
             let entry = &mut entries[index];
+            if self.wallet.is_view_only() {
+                entry.status = ClaimStatus::Undetermined;
+                continue;
+            }
             let codes = self.derive_codes(id, std::slice::from_ref(entry)).await?;
             match fetch_code_state(&self.open_code(&codes[0]).await?).await? {
                 CodeState::Open(value) => entry.value = entry.amount.min(value),

@@ -4,16 +4,23 @@ use std::{sync::Arc, time::Duration};
 
 use shardnote_light_wallet::{
     ReadMethod,
-    claims::{ClaimCode, ClaimReport, ClaimRow, ClaimSetId, Claims, Redemption},
+    claims::{
+        ClaimCode, ClaimReport, ClaimRow, ClaimSetId, Claims, FundingPlan, Redemption, check_rows,
+    },
 };
 use shardnote_protocol::{
     amount::Amount,
     keys::{Mnemonic, WalletKind, WalletProfile},
 };
 use shardnote_wallet::MemoryStorage;
-use shardnote_wallet_core::{PaymentOptions, Wage, WaitTarget, WalletError, error::Result};
+use shardnote_wallet_core::{
+    PaymentOptions, PayrollControl, PlanDigest, Wage, WaitTarget, WalletError, error::Result,
+};
 
-use crate::harness::*;
+use crate::{
+    harness::*,
+    moves::{continue_move, start_move},
+};
 
 const BALANCE: u64 = 100_000;
 
@@ -25,17 +32,47 @@ fn get_claims(device: &Device) -> Claims<'_> {
     }
 }
 
-/// Funds the code of each of `numbers` with 10 more than that number.
-async fn fund_codes(issuer: &Device, numbers: impl IntoIterator<Item = u64>) -> Result<()> {
-    let rows = numbers.into_iter().zip(1..).map(|(number, line_number)| {
-        Ok(ClaimRow {
+/// Returns a row for each of `numbers`, with 10 more than that number.
+fn build_rows(numbers: impl IntoIterator<Item = u64>) -> Vec<ClaimRow> {
+    let rows = numbers
+        .into_iter()
+        .zip(1..)
+        .map(|(number, line_number)| ClaimRow {
             line_number,
             reference: number.to_string().parse().unwrap(),
             amount: Amount(10 + number),
-        })
-    });
-    let (id, options) = (ClaimSetId::default(), PaymentOptions::default());
-    (get_claims(issuer).fund_codes(&id, rows, &options, drop)).await
+        });
+    rows.collect()
+}
+
+async fn plan_funding(issuer: &Device, id: &str, rows: &[ClaimRow]) -> Result<FundingPlan> {
+    let read_rows = || rows.iter().cloned().map(Ok);
+    let checked = check_rows(|| Ok(read_rows()))?;
+    (get_claims(issuer).plan_funding(&id.parse()?, checked, read_rows())).await
+}
+
+async fn run_funding(
+    issuer: &Device,
+    plan: &FundingPlan,
+    rows: &[ClaimRow],
+    approved_digest: Option<PlanDigest>,
+) -> Result<()> {
+    let (approved, options) = (
+        plan.approve_run(approved_digest)?,
+        PaymentOptions::default(),
+    );
+    (get_claims(issuer).fund_codes(approved, rows.iter().cloned().map(Ok), &options, drop)).await
+}
+
+async fn fund_codes(issuer: &Device, numbers: impl IntoIterator<Item = u64>) -> Result<()> {
+    let rows = build_rows(numbers);
+    run_funding(
+        issuer,
+        &plan_funding(issuer, "opening", &rows).await?,
+        &rows,
+        None,
+    )
+    .await
 }
 
 async fn fetch_code(issuer: &Device, number: u64) -> ClaimCode {
@@ -96,6 +133,7 @@ async fn killed_and_concurrent_runs_fund_each_row_once() {
 
     let changed_files = [
         (Vec::from_iter((0..140).rev()), "claim_rows_changed"),
+        (Vec::from_iter(0..120), "claim_rows_changed"),
         (Vec::from_iter(1..140), "claim_rows_changed"),
         (Vec::from_iter((0..139).chain([500])), "claim_rows_changed"),
         (Vec::from_iter((0..140).chain([7])), "invalid_argument"),
@@ -258,6 +296,8 @@ async fn refunded_redemption_leaves_the_code_open() {
         read_amounts(build_report(&issuer).await),
         [10 - FEE, 11, FEE]
     );
+    let report = build_report(&issuer.import_viewing_key().await).await;
+    assert_eq!(report.undetermined, report.funded);
 
     world.cut_off_chains(&[]);
     world.wait_for_epochs(6).await;
@@ -269,5 +309,152 @@ async fn refunded_redemption_leaves_the_code_open() {
     assert_eq!(
         read_amounts(build_report(&issuer).await),
         [0, 21 - FEE, FEE]
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn rows_that_change_after_their_check_are_not_funded() {
+    let (_world, issuer) = start_issuer(1).await;
+    let plan = plan_funding(&issuer, "opening", &build_rows(0..2))
+        .await
+        .unwrap();
+    for numbers in [vec![0, 1, 2], vec![0, 500]] {
+        let refusal = run_funding(&issuer, &plan, &build_rows(numbers), None).await;
+        assert!(refusal.unwrap_err().to_string().contains("have changed"));
+    }
+    assert_eq!(build_report(&issuer).await.funded.count, 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn another_payment_with_the_id_of_a_page_funds_no_row() {
+    let (_world, issuer) = start_issuer(1).await;
+    // As release 0.4.0 has accepted it.
+    issuer
+        .pay_member("claims:opening:1", HOME_SHARD, 11 + FEE)
+        .await;
+    let summary = plan_funding(&issuer, "opening", &build_rows(0..2))
+        .await
+        .unwrap()
+        .summary;
+    assert_eq!((summary.due_count, summary.due_total.0), (1, 11));
+}
+
+#[tokio::test(start_paused = true)]
+async fn rows_of_another_set_need_an_approval() {
+    let (_world, issuer) = start_issuer(4).await;
+    let (id, references) = (ClaimSetId::default(), ["3".parse().unwrap()]);
+    let (claims, options) = (get_claims(&issuer), PaymentOptions::default());
+    (claims
+        .reclaim_codes(&id, Some(&references), &options, |_| {})
+        .await)
+        .unwrap();
+    for (numbers, expected) in [
+        (0..4, true),
+        (0..40, true),
+        (1..2, true),
+        (3..4, false),
+        (4..8, false),
+    ] {
+        let plan = plan_funding(&issuer, "again", &build_rows(numbers.clone()))
+            .await
+            .unwrap();
+        let code = plan.approve_run(None).err().map(|error| error.code());
+        assert_eq!(code, expected.then_some("review_required"), "{numbers:?}");
+    }
+    let rows = build_rows(0..4);
+    let other_plan = plan_funding(&issuer, "again", &rows[1..]).await.unwrap();
+    let plan = plan_funding(&issuer, "again", &rows).await.unwrap();
+    let refusal = run_funding(&issuer, &plan, &rows, Some(other_plan.summary.plan_digest)).await;
+    assert_eq!(refusal.unwrap_err().code(), "plan_not_approved");
+    (run_funding(&issuer, &plan, &rows, Some(plan.summary.plan_digest)).await).unwrap();
+    let plan = plan_funding(&issuer, "again", &rows).await.unwrap();
+    assert_eq!((plan.summary.due_count, plan.summary.warning), (0, None));
+}
+
+#[tokio::test(start_paused = true)]
+async fn successor_does_not_call_the_rows_and_wages_of_its_predecessor_new() {
+    let (world, issuer) = start_issuer(2).await;
+    let (id, options) = (ClaimSetId::default(), PaymentOptions::default());
+    (get_claims(&issuer)
+        .reclaim_codes(&id, None, &options, |_| {})
+        .await)
+        .unwrap();
+    let successor = world.create_wallet_of_kind(WalletKind::Scan).await;
+    start_move(&issuer, &successor).await;
+    let report = continue_move(&issuer, &successor).await;
+    let last_amounts = report.payers.iter().map(|payer| payer.last_amount);
+    assert!(last_amounts.flatten().all(|amount| amount.0 == BALANCE));
+
+    let rows = build_rows(0..2);
+    let refusal = plan_funding(&successor, "opening", &rows).await;
+    assert_eq!(refusal.unwrap_err().code(), "inherited_id");
+    let plan = plan_funding(&successor, "again", &rows).await.unwrap();
+    assert_eq!(
+        plan.approve_run(None).err().unwrap().code(),
+        "review_required"
+    );
+    let wage = Wage {
+        line_number: 1,
+        payee: world.create_payee(HOME_SHARD),
+        amount: 1,
+        memo: Default::default(),
+    };
+    let plan = successor
+        .plan_payroll("2027-02".parse().ok(), vec![wage], &options)
+        .await
+        .unwrap();
+    let refusal = PayrollControl::default().check_unattended_run(&plan, None);
+    assert!(refusal.unwrap_err().to_string().contains("has moved"));
+}
+
+#[tokio::test(start_paused = true)]
+async fn chosen_id_takes_an_internal_form_only_to_name_a_payment() {
+    let (world, issuer) = start_issuer(1).await;
+    let (payee, options) = (world.create_payee(HOME_SHARD), PaymentOptions::default());
+    let wage = Wage {
+        line_number: 1,
+        payee: payee.clone(),
+        amount: 1,
+        memo: Default::default(),
+    };
+    let digits = "0123456789abcdef01234567";
+    for (id, expected) in [
+        ("claims:2027-01".into(), Some("reserved_id")),
+        ("claims:opening:1".into(), Some("reserved_id")),
+        (format!("start-payroll-{digits}"), Some("reserved_id")),
+        (format!("payroll-{digits}"), Some("reserved_id")),
+        (format!("invoice-{digits}"), Some("reserved_id")),
+        (
+            format!("refund-{0}-{0}", &digits[..16]),
+            Some("reserved_id"),
+        ),
+        ("refund-17".into(), None),
+        ("invoice-2027-0017".into(), None),
+        ("payroll-january".to_owned(), None),
+    ] {
+        let choice = issuer
+            .choose_payment_id(id.parse().unwrap(), Some(&payee))
+            .await;
+        let plan = issuer
+            .plan_payroll(id.parse().ok(), vec![wage.clone()], &options)
+            .await;
+        let codes = [choice.err(), plan.err()].map(|error| error.map(|error| error.code()));
+        assert_eq!(codes, [expected; 2], "{id}");
+    }
+    let (page_id, copy) = ("claims:opening:1".parse().unwrap(), issuer.copy_database());
+    let refusal = issuer.cancel_payment(&page_id, &options).await;
+    assert_eq!(refusal.unwrap_err().code(), "reserved_id");
+    let plan = issuer
+        .plan_payroll("claims:opening:0".parse().ok(), vec![wage], &options)
+        .await;
+    assert_eq!(plan.unwrap_err().code(), "reserved_id");
+
+    // As release 0.4.0 has accepted it.
+    issuer.pay_member("claims:rent", HOME_SHARD, 5).await;
+    assert!(
+        (copy
+            .choose_payment_id("claims:rent".parse().unwrap(), None)
+            .await)
+            .is_ok()
     );
 }

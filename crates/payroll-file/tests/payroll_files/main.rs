@@ -2,6 +2,7 @@
 
 mod ambiguity;
 mod annotations;
+mod balances;
 mod control;
 mod corpus;
 mod employees;

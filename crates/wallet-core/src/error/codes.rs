@@ -202,12 +202,14 @@ define_error_codes! {
         "This copy lacks the request, but has a payment for it. Pass its terms to `request --recover`.",
     Self::ReservationLost => Unavailable "reservation_lost"
         "Other copies of the wallet kept spending the inputs. Nothing was submitted.",
+    Self::ReservedId { .. } => InvalidInput "reserved_id"
+        "The id starts with `claims:`, or has the form of an id that the wallet derives. Choose another.",
     Self::RestoreIncomplete => Unavailable "restore_incomplete"
         "The balance is unknown until a sync completes the restore.",
     Self::ReturnAddressExpired { .. } => Conflict "return_address_expired"
         "The sale is more than 90 days old. Pass the customer's request as `--to`.",
     Self::ReviewRequired { .. } => InvalidInput "review_required"
-        "The payroll has a new address or one that could not be checked, or repeats another payroll. Review it with `--dry-run`, and pass its `plan_digest` as `--approve`.",
+        "The payroll has a new address or one that could not be checked, or it or a claims file repeats another. Review it with `--dry-run`, and pass its `plan_digest` as `--approve`.",
     Self::SaleAlreadyConfirmed { .. } => Conflict "sale_already_confirmed"
         "A cashier has already confirmed this sale in this directory. The message has the time.",
     Self::SaleReturned => Conflict "sale_returned"

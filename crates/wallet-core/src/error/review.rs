@@ -1,4 +1,4 @@
-//! Why a payroll needs a person's approval.
+//! Why a payroll or a set of claim codes needs a person's approval.
 
 use serde::Serialize;
 use shardnote_protocol::text::PaymentId;
@@ -13,6 +13,12 @@ pub enum ReviewCause {
     Unchecked(UncheckedCause),
     #[error("payroll \"{id}\" has paid {wage_count} of these wages, and this id pays them again")]
     Repetition { id: PaymentId, wage_count: usize },
+    #[error(
+        "the set \"{id}\" has funded these references with the same amounts, and this id funds them again"
+    )]
+    ClaimRepetition { id: String },
+    #[error("a wallet that has moved to this one may have funded these references")]
+    ClaimsOfPredecessor,
 }
 
 /// Why a review cannot tell whether the address of a wage has changed.

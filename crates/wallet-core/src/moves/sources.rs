@@ -37,8 +37,10 @@ pub(super) fn list_income_sources(store: &Store) -> Result<Vec<IncomeSource>> {
             names.insert(request.address, id.to_string());
         }
     }
+    let reclamations = store.list_reclamations()?;
     for payment in store.list_payments()? {
         if let (Direction::Incoming, Some(address)) = (payment.direction, payment.address())
+            && !reclamations.contains(&(payment.timestamp_ms, payment.amount))
             && store.find_purchase(address.diversifier)?.is_none()
         {
             payments.entry(address.clone()).or_default().push(payment);

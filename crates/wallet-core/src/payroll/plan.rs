@@ -19,6 +19,7 @@ use super::{
 };
 use crate::{
     account::Account,
+    chosen_id::check_id_form,
     error::{Result, RowError, WalletError},
     order_tag::compute_order_digest,
     plan::{
@@ -28,7 +29,10 @@ use crate::{
     revision::{PlanDigest, RevisionKind, compute_wage_digest},
     spend::{Payer, PaymentOptions, Quote, finish_pending_transactions},
     storage::Lease,
-    store::{Employee, FileDigests, PayrollVersion, Store, check_unexpired, format_payroll_id},
+    store::{
+        Employee, FileDigests, PayrollVersion, Store, check_unexpired, format_payroll_id,
+        parse_claim_page_id,
+    },
 };
 
 /// One row of a payroll. An empty memo leaves that of the payee's request.
@@ -162,6 +166,9 @@ pub(crate) async fn plan_payroll(
     let plan = payer.context.write_store(move |store| {
         let (matching, id, rows) = (Matching::new(store, &file)?, &file.id, &file.rows);
         let due_rows = || matching.list_due_rows(rows).map(|(row, _)| row);
+        if purpose == PayrollPurpose::Wages && !file.is_id_derived {
+            check_chosen_payroll_id(store, &file, &matching, sync.is_stale)?;
+        }
         check_due_rows(store, id, due_rows(), errors)?;
         store.check_wages_not_inherited(id, due_rows())?;
         let mut work = PayrollWork {
@@ -283,6 +290,34 @@ fn build_file(
         employees,
         has_unread_names,
         total,
+    }
+}
+
+/// Refuses an id with an internal form, unless the wallet has it or would derive it for these rows.
+fn check_chosen_payroll_id(
+    store: &Store,
+    file: &PayrollFile,
+    matching: &Matching,
+    is_stale: bool,
+) -> Result<()> {
+    // A revision of a page of claim codes would pay wages as codes.
+    let revises_page = parse_claim_page_id(&file.id).is_some()
+        && matching
+            .history
+            .version
+            .plan_digest()
+            .is_some_and(|digest| digest != file.digests.plan_digest);
+    match check_id_form(store, &file.id) {
+        Ok(()) if revises_page => Err(WalletError::ReservedId {
+            id: file.id.clone(),
+        }),
+        Err(WalletError::ReservedId { .. })
+            if file.id == derive_payroll_id(file.digests.wage_digests.clone()) =>
+        {
+            Ok(())
+        }
+        Err(WalletError::ReservedId { .. }) if is_stale => Err(store.account.build_stale_error()),
+        result => result,
     }
 }
 

@@ -12,7 +12,7 @@ use crate::{
     error::Result,
     payment::Payee,
     revision::PlanDigest,
-    spreadsheet::{escape_text, format_csv},
+    spreadsheet::{escape_identifier, escape_text, format_csv},
     status::{PaymentStatus, build_enum_schema},
     store::{Employee, PayrollVersion, Store},
 };
@@ -115,7 +115,7 @@ pub fn format_payroll_csv(
                 .part_index
                 .map(|index| index.to_string())
                 .unwrap_or_default(),
-            result.employee.format_number_cell(),
+            escape_identifier(&result.employee.number),
             escape_text(&result.employee.name),
         ]
     });

@@ -2,6 +2,8 @@
 //!
 //! A code's address holds the start of its first nullifier, so a scan needs no key of the code.
 
+use std::collections::HashSet;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use shardnote_protocol::{
     keys::Diversifier, note::Nullifier, settlement::AcceptMask, text::PaymentId,
@@ -124,6 +126,15 @@ impl Store<'_> {
             },
         )?;
         Ok(state.unwrap_or(SpendState::Unspent))
+    }
+
+    /// Returns the time and the amount of each payment with which this wallet has reclaimed a code.
+    pub(crate) fn list_reclamations(&self) -> Result<HashSet<(u64, u64)>> {
+        let sql =
+            "SELECT spend FROM claim_spends WHERE batch_index IS NULL AND NOT may_be_refunded";
+        let spends = (self.sql).query_rows(sql, &[], |row| row.get_blob::<ClaimSpend>(0))?;
+        let reclamations = spends.into_iter().filter(|spend| spend.is_reclaimed);
+        Ok((reclamations.map(|spend| (spend.timestamp_ms, spend.amount))).collect())
     }
 
     /// Stores the settled `spend` that the code's own wallet has shown.

@@ -9,12 +9,7 @@ use unicode_normalization::{UnicodeNormalization, char::is_combining_mark};
 use utoipa::ToSchema;
 
 use super::{Attempt, Store, sql::Blob};
-use crate::{
-    error::Result, payment::Payment, revision::compute_wage_digest, spreadsheet::escape_text,
-};
-
-/// A spreadsheet displays a longer integer with an exponent.
-const MAX_PLAIN_DIGIT_COUNT: usize = 11;
+use crate::{error::Result, payment::Payment, revision::compute_wage_digest};
 
 /// The payee of a wage, as the employer's file has it. An unknown field is empty, and JSON omits it.
 #[derive(Clone, Default, PartialEq, Eq, Serialize, BorshSerialize, BorshDeserialize, ToSchema)]
@@ -68,17 +63,6 @@ impl Employee {
         EmployeeKey {
             number: fold_text(&self.number),
             name: fold_text(&self.name),
-        }
-    }
-
-    /// Returns `number` as a cell. An integer that a spreadsheet keeps unchanged gets no apostrophe,
-    /// so that it can be joined with the payroll's file.
-    pub(crate) fn format_number_cell(&self) -> String {
-        let is_plain = self.number.len() <= MAX_PLAIN_DIGIT_COUNT
-            && (self.number.parse::<u64>()).is_ok_and(|number| number.to_string() == self.number);
-        match is_plain {
-            true => self.number.clone(),
-            false => escape_text(&self.number),
         }
     }
 }

@@ -49,7 +49,9 @@ pub(crate) use self::{
     wages::match_wages,
 };
 pub use self::{
-    claims::{CLAIM_ID_PREFIX, ClaimSpend, SpendState, derive_claim_diversifier},
+    claims::{
+        CLAIM_ID_PREFIX, ClaimSpend, SpendState, derive_claim_diversifier, parse_claim_page_id,
+    },
     cursor::{Cursor, ShardStatuses, SyncedBlock},
     deferred::CheckpointDigest,
     employees::Employee,

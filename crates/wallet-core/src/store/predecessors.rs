@@ -156,7 +156,7 @@ impl Store<'_> {
     }
 
     /// Like [`Self::check_id_ownership`], for an id that was not just generated.
-    pub(crate) fn check_chosen_id(&self, id: &PaymentId) -> Result<()> {
+    pub fn check_chosen_id(&self, id: &PaymentId) -> Result<()> {
         self.check_id_ownership(id)?;
         match MoveState::from_payment_id(self.account, id) {
             Some(_) => Ok(()),

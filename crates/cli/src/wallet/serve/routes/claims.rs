@@ -37,6 +37,8 @@ struct NewClaims {
     total: Amount,
     #[serde(default)]
     dry_run: bool,
+    /// The `plan_digest` of a reviewed dry run; any other plan is refused. A `warning` needs it.
+    approve: Option<String>,
 }
 
 #[derive(Deserialize, ToSchema)]
@@ -141,7 +143,7 @@ fn describe_spending(
 /// Funds one claim code for each row, once, and waits
 ///
 /// Repeating the request funds only the rest. Rows may be appended; any other change is refused with
-/// `claim_rows_changed`. Another id funds the same references again.
+/// `claim_rows_changed`. Rows that another id has funded need `approve`.
 #[utoipa::path(post, path = "/v1/claims/{id}/fund", responses((status = 200, body = FundingSummary)))]
 async fn fund_claims(
     State(service): State<Service>,
@@ -158,22 +160,26 @@ async fn fund_claims(
             amount: row.amount,
         });
     }
-    let totals = check_rows(|| Ok(rows.iter().cloned().map(Ok)))?;
-    totals.check_total(body.total)?;
-    let (summary, options) = (
-        claims.quote_funding(&set_id, totals).await?,
-        PaymentOptions::default(),
-    );
-    let rows = Vec::from_iter(rows.into_iter().map(Ok)).into_iter();
+    let approved_digest = (body.approve.map(|digest| digest.parse()).transpose())
+        .map_err(HttpError::from_field("approve"))?;
+    let read_rows = || Vec::from_iter(rows.iter().cloned().map(Ok)).into_iter();
+    let checked = check_rows(|| Ok(read_rows()))?;
+    checked.check_total(body.total)?;
+    let plan = claims.plan_funding(&set_id, checked, read_rows()).await?;
+    let (summary, options) = (plan.summary.clone(), PaymentOptions::default());
     if body.dry_run {
-        claims.compare_rows(&set_id, rows, &options).await?;
+        plan.check_digest(approved_digest)?;
+        claims.compare_rows(&plan, read_rows(), &options).await?;
         return Ok(Json(summary));
     }
+    let approved = plan.approve_run(approved_digest)?;
     let fees = Amount(summary.redemption_fees.0.saturating_add(summary.fees.0));
     let payees = (body.rows.into_iter()).map(|row| (row.reference, row.amount));
     let spending = describe_spending(&id, summary.due_total, fees, payees);
     spender.authorize_spending(async { spending }).await?;
-    claims.fund_codes(&set_id, rows, &options, drop).await?;
+    claims
+        .fund_codes(approved, read_rows(), &options, drop)
+        .await?;
     Ok(Json(summary))
 }
 

@@ -120,7 +120,10 @@ async fn create_payment(
     };
     let payee = service.parse_payee(&body.to, "to")?;
     let (id, id_origin) = match (key, payee.kind) {
-        (Some(IdempotencyKey(id)), _) => (id, PaymentIdOrigin::Chosen),
+        (Some(IdempotencyKey(id)), _) => (
+            wallet.choose_payment_id(id, Some(&payee)).await?,
+            PaymentIdOrigin::Chosen,
+        ),
         (None, RequestKind::Invoice) => (
             wallet.select_payment_id(&payee).await?,
             PaymentIdOrigin::Generated,
