@@ -14,6 +14,10 @@ first view 2^40. A third one, from the original branch, even has lower views tha
 The timestamp alone did not suffice beside a stale gateway. After going back, the stored tip is an ancestor of both branches, and whichever source answers
 first extends it. So the backup remembers the digests of the undone records, and the audit compares each download with the newest proved tip.
 
+A seeded test of restores from any earlier state, beside a stale source, found two more faults of the first version. A source's tip counted as reached once
+a stale source had supplied as many blocks, so an offer is now dropped unverified only if it is also older than the stored tip. And a restore can continue
+a branch that an earlier one has undone, so the digests are forgotten whenever the record changes.
+
 ## A settled payment whose seal is lost
 
 | Option | Verdict |

@@ -46,7 +46,7 @@ impl Branch {
         if !self.undone_records.contains(&record.digest)
             && self.record.as_ref().is_none_or(is_current)
         {
-            self.record = Some((record.clone(), header.clone()));
+            self.set_record(record, header);
         }
     }
 
@@ -56,11 +56,20 @@ impl Branch {
             && (self.record.as_ref())
                 .is_none_or(|(_, header)| header.get_recency(now_ms) < tip.get_recency(now_ms))
         {
-            if self.record() != Some(record) {
-                self.undone_records.clear();
-            }
-            self.record = Some((record.clone(), tip.clone()));
+            self.set_record(record, tip);
         }
+    }
+
+    /// A later restore may continue the branch of an undone record.
+    fn set_record(&mut self, record: &RecordSummary, header: &Header) {
+        if self.record() != Some(record) {
+            self.forget_undone_records();
+        }
+        self.record = Some((record.clone(), header.clone()));
+    }
+
+    pub fn forget_undone_records(&mut self) {
+        self.undone_records.clear();
     }
 
     pub fn add_undone_record(&mut self, record: &RecordSummary) {

@@ -39,6 +39,20 @@ pub enum BackupError {
         "the network file lacks a key change of chain={chain} that the backup has; `shardnote backup` adds it to the backup's network.toml, even if no gateway answers"
     )]
     MissingKeyChange { chain: ChainId },
+    #[error("{damage}; it cannot be repaired: {cause}")]
+    Unrepaired { damage: Box<Self>, cause: Box<Self> },
+    #[error("no intact later increment says which blocks it held")]
+    NoLaterIncrement,
+    #[error(
+        "no source supplies the blocks of chain={chain} from first_height={first_height} to last_height={last_height}: {}",
+        failures.join("; ")
+    )]
+    NoSource {
+        chain: ChainId,
+        first_height: u64,
+        last_height: u64,
+        failures: Vec<String>,
+    },
     #[error("{0}; it holds only abandoned blocks, so it can be deleted")]
     AbandonedIncrement(Box<Self>),
     #[error("the backup has no restorable block of chain={chain}")]

@@ -183,17 +183,23 @@ impl BackupDirectory {
         Ok((manifest, spans))
     }
 
+    /// Returns the compressed frames of `span`, whose checksum is right.
+    pub(crate) fn read_payloads(&self, span: &Span) -> Result<Vec<Vec<u8>>, BackupError> {
+        let path = self.get_increment_path(span.sequence);
+        let read_file = || {
+            let mut file = File::open(&path)?;
+            file.seek(SeekFrom::Start(span.offset))?;
+            read_record(&mut file)
+        };
+        read_file().map_err(BackupError::from_io(&path))
+    }
+
     /// Returns the unverified segments of `span`.
     pub(crate) fn read_segments(&self, span: &Span) -> Result<Vec<Segment<Block>>, BackupError> {
-        let path = self.get_increment_path(span.sequence);
-        let read_frames = || -> io::Result<_> {
-            let (mut file, mut segments) = (File::open(&path)?, Vec::new());
-            file.seek(SeekFrom::Start(span.offset))?;
-            for frame in read_record::<Vec<Vec<u8>>>(&mut file)? {
-                segments.extend(decode_frame(&frame)?);
-            }
-            Ok(segments)
-        };
-        read_frames().map_err(BackupError::from_io(&path))
+        let (path, mut segments) = (self.get_increment_path(span.sequence), Vec::new());
+        for payload in self.read_payloads(span)? {
+            segments.extend(decode_frame(&payload).map_err(BackupError::from_io(&path))?);
+        }
+        Ok(segments)
     }
 }

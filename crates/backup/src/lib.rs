@@ -1,4 +1,4 @@
-//! Backups of all chains of a network, in files that never change. `docs/backup.md` is the guide.
+//! Backups of all chains of a network, in files that only a repair changes. `docs/backup.md` is the guide.
 //!
 //! A [`Recorder`] appends *increments*. Each holds the new certified blocks of every chain, and a
 //! [`Manifest`] whose *restore points* include every block that one of them cites. The recorder executes
@@ -12,6 +12,7 @@ mod files;
 mod increment;
 mod network_file;
 mod recorder;
+mod repair;
 mod replay;
 mod requests;
 mod snapshot;
@@ -23,5 +24,6 @@ pub use error::BackupError;
 pub use files::BackupDirectory;
 pub use increment::{ChainEntry, Manifest, Point};
 pub use recorder::{Recorder, Round};
+pub use repair::{Scrub, ScrubbedIncrement};
 pub use replay::{Backup, RestoredChain, SegmentSink};
 pub use source::{ClaimedTip, FrameSource};

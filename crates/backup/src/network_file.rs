@@ -21,33 +21,41 @@ impl BackupDirectory {
     pub fn get_network_path(&self) -> PathBuf {
         self.0.join("network.toml")
     }
+
+    /// Makes the genesis of `network`, which may be older than the saved file, adopt the saved configurations.
+    /// Returns the saved file, if there is one.
+    pub fn adopt_configurations(&self, network: &Network) -> Result<Option<Network>, BackupError> {
+        let path = self.get_network_path();
+        let text = match fs::read_to_string(&path) {
+            Err(cause) if cause.kind() == io::ErrorKind::NotFound => return Ok(None),
+            result => result.map_err(BackupError::from_io(&path))?,
+        };
+        let saved =
+            Network::from_toml(&text).map_err(|error| BackupError::from_damage(&path, error))?;
+        let network_id = *saved.genesis.id();
+        if network_id != *network.genesis.id() {
+            return Err(BackupError::OtherNetwork { network_id });
+        }
+        match (network.genesis).restore_configurations(saved.genesis.list_configurations()) {
+            Ok(()) => Ok(Some(saved)),
+            Err(ConfigurationError::Conflict { number }) => {
+                Err(BackupError::UndoneConfiguration { number })
+            }
+            Err(error) => Err(BackupError::from_damage(&path, error)),
+        }
+    }
 }
 
 impl NetworkFile {
-    /// `network` may be older than the saved file, so its genesis adopts the saved configurations.
+    /// Keeps the saved endpoints of the keys that `network` lacks.
     pub fn open(directory: BackupDirectory, mut network: Network) -> Result<Self, BackupError> {
-        let path = directory.get_network_path();
-        match fs::read_to_string(&path) {
-            Err(cause) if cause.kind() == io::ErrorKind::NotFound => {}
-            result => {
-                let saved = Network::from_toml(&result.map_err(BackupError::from_io(&path))?)
-                    .map_err(|error| BackupError::from_damage(&path, error))?;
-                let network_id = *saved.genesis.id();
-                if network_id != *network.genesis.id() {
-                    return Err(BackupError::OtherNetwork { network_id });
-                }
-                match (network.genesis).restore_configurations(saved.genesis.list_configurations())
-                {
-                    Err(ConfigurationError::Conflict { number }) => {
-                        return Err(BackupError::UndoneConfiguration { number });
-                    }
-                    result => result.map_err(|error| BackupError::from_damage(&path, error))?,
-                }
-                for endpoint in saved.nodes {
-                    if (network.nodes.iter()).all(|node| node.public_key != endpoint.public_key) {
-                        network.nodes.push(endpoint);
-                    }
-                }
+        for endpoint in directory
+            .adopt_configurations(&network)?
+            .into_iter()
+            .flat_map(|saved| saved.nodes)
+        {
+            if (network.nodes.iter()).all(|node| node.public_key != endpoint.public_key) {
+                network.nodes.push(endpoint);
             }
         }
         Ok(Self {

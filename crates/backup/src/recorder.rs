@@ -12,7 +12,7 @@ use std::{
 use shardnote_ledger::create_genesis_block;
 use shardnote_protocol::{
     chain::ChainId, committee_tracker::CommitteeTracker, configuration::ConfigurationError,
-    header::Header, key_change::KeyChange, network::Network,
+    digest::Digest, header::Header, key_change::KeyChange, network::Network,
 };
 
 use crate::{
@@ -24,7 +24,7 @@ use crate::{
     source::Frame,
     spans::SpanIndex,
 };
-use chain::RecordedChain;
+pub(crate) use chain::RecordedChain;
 
 /// The only writer of a backup's increments and network file.
 pub struct Recorder {
@@ -53,7 +53,7 @@ pub struct Round {
     pub is_truncated: bool,
     /// Whether the backup has returned to an earlier block of some chain.
     pub has_abandoned_blocks: bool,
-    /// Whether a source is still sending blocks.
+    /// Whether a source is still sending blocks, or its first tips.
     pub has_open_offer: bool,
     /// The chains of which the backup has the tip of a source, and every block that any source had in the first round.
     pub current_chains: Vec<ChainId>,
@@ -128,11 +128,13 @@ impl Recorder {
         self.download_blocks(&mut state, Instant::now() + timeout)?;
         let mut round = Round {
             is_truncated: state.has_new_record,
+            has_open_offer: !self.requests.has_all_tips(),
             failures: state.failures,
             ..Round::default()
         };
         if self.has_lost_tip(&state.first_lost_views) {
             let sequence = self.manifest().map(|manifest| manifest.sequence);
+            self.requests.discard_running_requests();
             self.continue_increment(sequence, state.first_lost_views)?;
             let kept_sequence = self.manifest().map(|manifest| manifest.sequence);
             if kept_sequence != sequence {
@@ -152,9 +154,15 @@ impl Recorder {
             round.block_count += block_count;
             round.is_truncated |= recorded.is_full();
             round.has_open_offer |= has_open_offer;
-            let has_all_blocks = !has_open_offer
-                && self.requests.has_all_tips()
-                && !state.lagging_chains.contains(&chain);
+            let is_lagging = state.lagging_chains.contains(&chain);
+            if is_lagging && block_count == 0 && !has_open_offer {
+                // A source that mixes two branches can make a record of the current one look undone.
+                self.branches
+                    .entry(chain)
+                    .or_default()
+                    .forget_undone_records();
+            }
+            let has_all_blocks = !has_open_offer && self.requests.has_all_tips() && !is_lagging;
             let is_reached = state.reached_chains.contains(&chain);
             round.is_truncated |= block_count > 0 && has_open_offer && !is_reached;
             // A block from after the start shows that a slow or boasting source has nothing from before it.
@@ -202,13 +210,11 @@ impl Recorder {
 
     fn handle_event(&mut self, state: &mut RoundState, event: Event) -> Result<(), BackupError> {
         let (source_index, failure) = match event {
-            Event::TipsListed => return Ok(()),
+            Event::Handled => return Ok(()),
             Event::TipsFailed {
                 source_index,
                 cause,
             } => (source_index, Some(cause)),
-            // A restore has undone the chain.
-            Event::Chain { chain, .. } if !self.chains.contains_key(&chain) => return Ok(()),
             Event::Chain {
                 source_index,
                 chain,
@@ -224,21 +230,21 @@ impl Recorder {
                             Err(cause) => Some((cause, None)),
                         };
                         // The source's tip shows whether a record explains the refusal.
-                        refusal.map(|(cause, conflict_height)| {
+                        refusal.map(|(cause, conflict_digest)| {
                             (self.requests).request_tip(
                                 source_index,
                                 chain,
                                 offered_height,
-                                conflict_height,
+                                conflict_digest,
                                 state.now_ms,
                             );
                             cause
                         })
                     }
                     Response::Tip {
-                        conflict_height,
+                        conflict_digest,
                         result: Ok(tip),
-                    } => self.examine_tip(state, &tip, conflict_height)?,
+                    } => self.examine_tip(state, &tip, conflict_digest)?,
                     Response::Tip {
                         result: Err(cause), ..
                     } => Some(cause),
@@ -255,23 +261,21 @@ impl Recorder {
     }
 
     /// Appends the blocks of `frames` that are after the tip. If it refuses some, it returns the cause, and
-    /// the height of the tip if they are on another branch.
+    /// the digest of the tip if they are on another branch.
     fn add_frames(
         &mut self,
         chain: ChainId,
         frames: Vec<Frame>,
         now_ms: u64,
-    ) -> Result<Option<(String, Option<u64>)>, BackupError> {
+    ) -> Result<Option<(String, Option<Digest>)>, BackupError> {
         let recorded = self
             .chains
             .get_mut(&chain)
-            .expect("the caller has checked the chain");
+            .expect("only listed chains have requests");
         for frame in frames {
             let tip = recorded.tip();
             let frame = match frame.select_blocks_after(tip.height) {
                 Ok(None) => continue,
-                // The request is from before the return to an earlier increment.
-                Ok(Some(frame)) if frame.first_header().height > tip.height + 1 => break,
                 Ok(Some(frame)) => frame,
                 Err(cause) => return Ok(Some((cause, None))),
             };
@@ -289,7 +293,7 @@ impl Recorder {
                     "the certified blocks from height={} are on another branch than the backup",
                     first.height
                 );
-                return Ok(Some((cause, has_conflict.then_some(tip.height))));
+                return Ok(Some((cause, has_conflict.then_some(tip.digest))));
             }
             for header in frame.list_headers() {
                 match self
@@ -319,7 +323,7 @@ impl Recorder {
         &mut self,
         state: &mut RoundState,
         tip: &Header,
-        conflict_height: Option<u64>,
+        conflict_digest: Option<Digest>,
     ) -> Result<Option<String>, BackupError> {
         let (chain, now_ms) = (tip.chain, state.now_ms);
         if tip.compute_digest() == self.chains[&chain].tip().digest {
@@ -330,7 +334,7 @@ impl Recorder {
             (state.first_lost_views).insert(chain, self.chains[&chain].tip().view);
             return Ok(None);
         };
-        let has_conflict = conflict_height == Some(stored.height);
+        let has_conflict = conflict_digest == Some(stored.compute_digest());
         let is_replacement = tip.replaces_branch(&stored, has_conflict, now_ms);
         let is_newer = tip.get_recency(now_ms) > stored.get_recency(now_ms);
         let branch = self.branches.entry(chain).or_default();
@@ -444,7 +448,7 @@ impl Recorder {
         let recorded = self
             .chains
             .get_mut(&chain)
-            .expect("the caller has checked the chain");
+            .expect("only listed chains have requests");
         if let (None, Some(manifest)) = (&recorded.tip_header, &self.manifest) {
             let index = SpanIndex::new(self.directory.clone(), manifest.sequence, Some(chain));
             let span = index.find_span(chain, recorded.tip().height);
@@ -520,8 +524,7 @@ impl Recorder {
                 .expect("the cut has the same chains");
             has_advanced |= recorded.entry.restore_point != point;
             recorded.entry.restore_point = point;
-            // A chain that a configuration has added may have no block for long.
-            if recorded.tip().height > 0 || genesis.find_first_configuration(chain) == Some(0) {
+            if recorded.is_listed(&genesis, chain) {
                 chains.insert(chain, recorded.entry.clone());
                 frames.insert(chain, recorded.take_new_frames());
             }

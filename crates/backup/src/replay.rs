@@ -37,7 +37,7 @@ pub struct Backup {
     /// Those of all chains, as far back as a call has needed them.
     spans: SpanIndex,
     /// The Unix time, which decides how young a pruned block may be.
-    now_ms: u64,
+    pub(crate) now_ms: u64,
 }
 
 /// A chain at its restore point.

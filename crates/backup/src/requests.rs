@@ -11,7 +11,9 @@ use std::{
     time::{Duration, Instant},
 };
 
-use shardnote_protocol::{chain::ChainId, committee_tracker::CommitteeTracker, header::Header};
+use shardnote_protocol::{
+    chain::ChainId, committee_tracker::CommitteeTracker, digest::Digest, header::Header,
+};
 
 use crate::{
     Point,
@@ -40,6 +42,8 @@ struct SourceState {
     offers: BTreeMap<ChainId, ClaimedTip>,
     /// The running request of each chain, with its start if it is a download.
     requests: BTreeMap<ChainId, Option<Instant>>,
+    /// The chains whose running request is for a tip that the backup has given up.
+    outdated_chains: BTreeSet<ChainId>,
     /// The chains for which any request has ended.
     examined_chains: BTreeSet<ChainId>,
     /// The duration of each chain's last download, or the maximum after a failure.
@@ -58,16 +62,17 @@ pub(crate) enum Response {
         offered_height: u64,
         result: Result<Vec<Frame>, String>,
     },
-    /// The certified tip. `conflict_height` is that of [`Requests::request_tip`].
+    /// The certified tip. `conflict_digest` is that of [`Requests::request_tip`].
     Tip {
-        conflict_height: Option<u64>,
+        conflict_digest: Option<Digest>,
         result: Result<Box<Header>, String>,
     },
 }
 
 /// The end of a request to the source with `source_index`.
 pub(crate) enum Event {
-    TipsListed,
+    /// It needs no action.
+    Handled,
     TipsFailed {
         source_index: usize,
         cause: String,
@@ -87,6 +92,7 @@ impl Requests {
             has_listed_tips: false,
             offers: BTreeMap::new(),
             requests: BTreeMap::new(),
+            outdated_chains: BTreeSet::new(),
             examined_chains: BTreeSet::new(),
             durations: BTreeMap::new(),
         };
@@ -183,14 +189,14 @@ impl Requests {
         has_reached_offer
     }
 
-    /// Gives up the offer of one source, and asks it for its block at `height` instead. `conflict_height` is
+    /// Gives up the offer of one source, and asks it for its block at `height` instead. `conflict_digest` is
     /// that of a stored block which the source's certified blocks do not follow.
     pub fn request_tip(
         &mut self,
         source_index: usize,
         chain: ChainId,
         height: u64,
-        conflict_height: Option<u64>,
+        conflict_digest: Option<Digest>,
         now_ms: u64,
     ) {
         self.sources[source_index].offers.remove(&chain);
@@ -198,10 +204,17 @@ impl Requests {
             let heights = height.min(u64::MAX - 1)..height.saturating_add(1);
             let result = download_frames(source, committees, chain, heights, now_ms);
             Response::Tip {
-                conflict_height,
+                conflict_digest,
                 result: result.map(|frames| Box::new(frames[0].last_header().clone())),
             }
         });
+    }
+
+    /// Ignores the results of the running requests for blocks.
+    pub fn discard_running_requests(&mut self) {
+        for state in &mut self.sources {
+            state.outdated_chains.extend(state.requests.keys());
+        }
     }
 
     /// Waits at most `timeout` for the end of a request.
@@ -218,8 +231,12 @@ impl Requests {
                         source_index,
                         cause,
                     },
-                    |_| Event::TipsListed,
+                    |_| Event::Handled,
                 )
+            }
+            Completion::Chain(chain, _) if state.outdated_chains.remove(&chain) => {
+                state.requests.remove(&chain);
+                Event::Handled
             }
             Completion::Chain(chain, response) => {
                 let start_time = state.requests.remove(&chain).flatten();

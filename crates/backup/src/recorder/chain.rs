@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use shardnote_protocol::{chain::ChainId, header::Header};
+use shardnote_protocol::{chain::ChainId, genesis::Genesis, header::Header};
 
 use crate::{
     ChainEntry, Point,
@@ -14,7 +14,7 @@ use crate::{
 /// A chain's part of an increment ends with the first window after this many bytes.
 const MAX_CHAIN_BYTE_COUNT: usize = 8 << 20;
 
-pub(super) struct RecordedChain {
+pub(crate) struct RecordedChain {
     /// Its tip is the last of `new_frames`.
     pub entry: ChainEntry,
     /// `None` until the tip is read from its increment.
@@ -74,6 +74,11 @@ impl RecordedChain {
 
     pub fn count_new_blocks(&self) -> u64 {
         self.tip().height - self.stored_height()
+    }
+
+    /// Tells whether a manifest lists `chain`. One that a configuration has added may have no block for long.
+    pub fn is_listed(&self, genesis: &Genesis, chain: ChainId) -> bool {
+        self.tip().height > 0 || genesis.find_first_configuration(chain) == Some(0)
     }
 
     pub fn is_full(&self) -> bool {

@@ -4,17 +4,36 @@ use super::*;
 
 impl TestBackup {
     /// Continues `base` with a record on every chain, as a restore does at the current time.
-    fn restore_network(&mut self, base: &TestLedger, nonce: u64) {
+    pub fn restore_network(&mut self, base: &TestLedger, nonce: u64) {
         let now_ms = self.ledger.now_ms;
         self.ledger = base.clone();
         self.ledger.now_ms = now_ms;
         self.ledger.restore_chains(nonce);
         self.settle_payments(1);
     }
+
+    /// Records until the backup has the ledger's tips. A recorder that `is_new` must call no other tip current.
+    pub fn record_current_tips(&self, recorder: &mut Recorder, is_new: bool) {
+        let has_all_tips = (0..10).any(|_| {
+            let round = self.record_rounds(recorder);
+            let has_tip = |chain: &ChainId| {
+                let entry = recorder.manifest().unwrap().chains.get(chain);
+                let expected = self.ledger.chains[chain].state.header.compute_digest();
+                entry.is_some_and(|entry| entry.tip.digest == expected)
+            };
+            assert!(
+                !is_new || round.current_chains.iter().all(has_tip),
+                "{round:?}"
+            );
+            (self.ledger.chains.keys())
+                .all(|chain| round.current_chains.contains(chain) && has_tip(chain))
+        });
+        assert!(has_all_tips);
+    }
 }
 
 /// Returns a backup with the increment of the returned ledger, and with 6 later ones.
-fn create_backup_with_base() -> (TestBackup, TestLedger) {
+pub fn create_backup_with_base() -> (TestBackup, TestLedger) {
     let mut test = TestBackup::new();
     test.settle_payments(1);
     test.record_ledger();
@@ -70,12 +89,7 @@ fn follows_repeated_restores_beside_sources_with_the_abandoned_branches() {
                 drop(recorder);
                 recorder = open_recorder(&test);
             }
-            let round = test.record_rounds(&mut recorder);
-            assert_eq!(
-                round.current_chains.len(),
-                5,
-                "nonce={nonce} round={round:?}"
-            );
+            test.record_current_tips(&mut recorder, is_restarted);
             test.assert_all_restored();
         }
     }

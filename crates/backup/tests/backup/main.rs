@@ -2,6 +2,8 @@
 
 mod branches;
 mod files;
+mod repair;
+mod sequences;
 mod sources;
 
 use std::{
@@ -84,9 +86,8 @@ impl FrameSource for LedgerSource {
     ) -> Result<Vec<Segment<Block>>, String> {
         let heights =
             heights.start.max(heights.end.saturating_sub(3)) as usize..heights.end as usize;
-        let blocks = self.ledger.chains[&chain]
-            .blocks
-            .get(heights)
+        let blocks = (self.ledger.chains.get(&chain))
+            .and_then(|chain| chain.blocks.get(heights))
             .into_iter()
             .flatten();
         let create_segment = |block: &Block| Segment {

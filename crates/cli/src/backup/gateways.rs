@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, ops::Range, path::Path, time::Duration};
 
 use anyhow::{Result, bail, ensure};
-use shardnote_api::{ChainTip, GatewayClient, MAX_FILE_CHUNK_BYTES};
+use shardnote_api::{GatewayClient, MAX_FILE_CHUNK_BYTES};
 use shardnote_backup::{ClaimedTip, FrameSource};
 use shardnote_command::files::{create_directory, write_bytes};
 use shardnote_proof::{KEY_DIRECTORY_NAME, get_key_path};
@@ -76,18 +76,8 @@ impl FrameSource for BlockingGateway {
 
     fn fetch_tips(&self) -> Result<BTreeMap<ChainId, ClaimedTip>, String> {
         let tips = self.runtime.block_on(self.client.list_chain_tips());
-        let tips = tips.map_err(|error| error.to_string())?.into_iter();
-        let convert_tip = |tip: ChainTip| {
-            let (height, timestamp_ms) = (tip.height, tip.timestamp_ms);
-            (
-                tip.chain,
-                ClaimedTip {
-                    height,
-                    timestamp_ms,
-                },
-            )
-        };
-        Ok(tips.map(convert_tip).collect())
+        tips.map(super::convert_tips)
+            .map_err(|error| error.to_string())
     }
 
     fn fetch_frame(

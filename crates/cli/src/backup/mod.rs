@@ -1,17 +1,23 @@
 //! `shardnote backup`, `backup verify` and `restore`.
 
+mod directories;
 mod gateways;
 mod record;
 mod restore;
+mod scrub;
 mod verify;
+
+use std::collections::BTreeMap;
 
 use anyhow::Result;
 use clap::{Args, Subcommand};
 use serde_json::{Value, json};
-use shardnote_backup::{Backup, BackupDirectory, Manifest};
+use shardnote_api::ChainTip;
+use shardnote_backup::{Backup, BackupDirectory, ClaimedTip, Manifest};
 use shardnote_command::{get_unix_time_ms, output::Report};
-use shardnote_protocol::{committee_tracker::CommitteeTracker, network::Network};
+use shardnote_protocol::{chain::ChainId, committee_tracker::CommitteeTracker, network::Network};
 
+pub(crate) use self::directories::LocalSource;
 pub use self::restore::RestoreCommand;
 
 /// The arguments of `shardnote backup`.
@@ -41,7 +47,7 @@ impl BackupCommand {
 }
 
 /// Opens the increment with `sequence`, or else the newest one.
-pub(crate) fn open_backup(
+fn open_backup(
     directory: BackupDirectory,
     network: &Network,
     sequence: Option<u64>,
@@ -53,6 +59,20 @@ pub(crate) fn open_backup(
         sequence,
         get_unix_time_ms(),
     )?)
+}
+
+fn convert_tips(tips: Vec<ChainTip>) -> BTreeMap<ChainId, ClaimedTip> {
+    let convert_tip = |tip: ChainTip| {
+        let (height, timestamp_ms) = (tip.height, tip.timestamp_ms);
+        (
+            tip.chain,
+            ClaimedTip {
+                height,
+                timestamp_ms,
+            },
+        )
+    };
+    tips.into_iter().map(convert_tip).collect()
 }
 
 /// Returns the fields and the sentence by which the commands show what a backup restores.

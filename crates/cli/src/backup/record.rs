@@ -36,9 +36,10 @@ use shardnote_protocol::{chain::ChainId, committee_tracker::CommitteeTracker, ne
 use tokio::{net::TcpListener, task::spawn_blocking};
 
 use super::{
-    describe_manifest,
+    LocalSource, describe_manifest,
     gateways::{BlockingGateway, save_proving_keys},
     open_backup,
+    scrub::Scrubber,
 };
 use crate::connection::Connection;
 
@@ -49,7 +50,10 @@ const INCREMENT_INTERVAL: Duration = Duration::from_secs(3);
 const ROUND_TIMEOUT: Duration = Duration::from_millis(1500);
 /// The least time between two warnings about gateways.
 const WARNING_INTERVAL: Duration = Duration::from_secs(60);
-const SNAPSHOT_CHECK_INTERVAL: Duration = Duration::from_secs(60);
+/// The pause between two updates of the snapshots, and between two passes over the increments.
+const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(60);
+/// A pass over the increments works for a twentieth of the time.
+const SCRUB_PAUSE_FACTOR: u32 = 19;
 /// How long a backup without `--follow` waits for its restore points to advance.
 const STALL_TIMEOUT_EPOCH_COUNT: u32 = 15;
 /// Replaces that timeout while a gateway is sending blocks.
@@ -67,6 +71,9 @@ pub struct RecordCommand {
     /// Add the new blocks every 3 s, until SIGINT or SIGTERM
     #[arg(long = "follow")]
     follows: bool,
+    /// Also take blocks from this other backup, or data directory of a stopped node or gateway; may be repeated
+    #[arg(long = "from", value_name = "DIRECTORY", conflicts_with = "follows")]
+    source_directories: Vec<PathBuf>,
     /// Serve /metrics on this address, such as 127.0.0.1:7191
     #[arg(long = "listen", value_name = "ADDRESS", requires = "follows")]
     listen_address: Option<SocketAddr>,
@@ -82,7 +89,9 @@ struct BackupJob {
     directory: BackupDirectory,
     network: Network,
     connection: Connection,
+    source_directories: Vec<PathBuf>,
     snapshot_interval_ms: u64,
+    scrubber: Scrubber,
     /// That of the newest manifest.
     restore_time_ms: AtomicU64,
     /// Whether the last attempt to save the proving keys and the due snapshots has failed.
@@ -103,6 +112,8 @@ impl RecordCommand {
                 directory,
                 network,
                 connection: self.connection,
+                source_directories: self.source_directories,
+                scrubber: Scrubber::default(),
                 snapshot_interval_ms: u64::from(self.snapshot_interval_seconds) * 1000,
                 restore_time_ms: AtomicU64::new(0),
                 has_snapshot_failure: AtomicBool::new(false),
@@ -110,10 +121,8 @@ impl RecordCommand {
             match self.follows {
                 true => job.follow_until_signal(self.listen_address).await,
                 false => {
-                    spawn_blocking(move || {
-                        job.run_recorder(|recorder| job.record_current_blocks(recorder))
-                    })
-                    .await?
+                    spawn_blocking(move || job.run_recorder(|recorder| job.record_once(recorder)))
+                        .await?
                 }
             }
         })?;
@@ -123,19 +132,32 @@ impl RecordCommand {
 }
 
 impl BackupJob {
+    /// Returns the given directories, and then the gateways.
+    fn open_sources(
+        &self,
+        network: &Network,
+        committees: &CommitteeTracker,
+    ) -> Result<Vec<Arc<dyn FrameSource>>> {
+        let mut sources = Vec::<Arc<dyn FrameSource>>::new();
+        for directory in &self.source_directories {
+            sources.push(Arc::new(LocalSource::open(
+                directory,
+                network,
+                network.genesis.list_chains(),
+            )?));
+        }
+        let gateways = BlockingGateway::list_for_network(network, committees, &self.connection)?;
+        sources.extend(gateways.into_iter().map(|gateway| Arc::new(gateway) as _));
+        Ok(sources)
+    }
+
     /// Opens the recorder with the given configurations up to `max_number`, and those of the backup.
     fn open_recorder(&self, max_number: u64) -> Result<Recorder> {
         let network = self.network.limit_configurations(max_number);
+        self.directory.adopt_configurations(&network)?;
         let committees = CommitteeTracker::new(network.genesis.clone(), &network.key_changes);
-        let gateways = BlockingGateway::list_for_network(&network, &committees, &self.connection)?;
-        let sources =
-            (gateways.into_iter()).map(|gateway| Arc::new(gateway) as Arc<dyn FrameSource>);
-        let recorder = Recorder::open(
-            self.directory.clone(),
-            network,
-            &committees,
-            sources.collect(),
-        )?;
+        let sources = self.open_sources(&network, &committees)?;
+        let recorder = Recorder::open(self.directory.clone(), network, &committees, sources)?;
         self.publish_restore_time(&recorder);
         Ok(recorder)
     }
@@ -175,6 +197,64 @@ impl BackupJob {
         open_backup(self.directory.clone(), &network, None)
     }
 
+    /// Repairs the increments back to the restore time `min_time_ms`.
+    fn scrub_increments(&self, min_time_ms: u64, pause_factor: u32) -> Result<()> {
+        let network = read_network(&self.directory.get_network_path())?;
+        let committees = CommitteeTracker::new(network.genesis.clone(), &network.key_changes);
+        let backup = Backup::open(
+            self.directory.clone(),
+            &committees,
+            None,
+            get_unix_time_ms(),
+        )?;
+        let sources = self.open_sources(&network, &committees)?;
+        (self.scrubber).run_pass(&backup, &sources, min_time_ms, pause_factor)
+    }
+
+    /// A backup without `--follow` succeeds only if all its increments are intact.
+    fn record_once(&self, recorder: &mut Recorder) -> Result<Manifest> {
+        match self.source_directories.is_empty() {
+            true => self.record_current_blocks(recorder)?,
+            false => self.record_directories(recorder)?,
+        }
+        self.scrub_increments(0, 0)?;
+        self.update_snapshots()?;
+        Ok(self.open_backup()?.manifest().clone())
+    }
+
+    /// Stores every block of the given directories. Those that cite lost blocks reach no restore point.
+    fn record_directories(&self, recorder: &mut Recorder) -> Result<()> {
+        let mut progress_time = Instant::now();
+        loop {
+            let round = self.record_increment(recorder)?;
+            if round.is_truncated || round.block_count > 0 {
+                progress_time = Instant::now();
+            } else if !round.has_open_offer || progress_time.elapsed() > DOWNLOAD_TIMEOUT {
+                break;
+            }
+        }
+        let network = read_network(&self.directory.get_network_path())?;
+        for directory in &self.source_directories {
+            for tip in
+                LocalSource::open(directory, &network, network.genesis.list_chains())?.list_tips()
+            {
+                let (chain, entry) = (
+                    tip.chain,
+                    recorder
+                        .manifest()
+                        .and_then(|manifest| manifest.chains.get(&tip.chain)),
+                );
+                let height = entry.map_or(0, |entry| entry.tip.height);
+                ensure!(
+                    tip.claimed_height
+                        .is_some_and(|claimed_height| claimed_height <= height),
+                    "directory={directory:?} may hold blocks of chain={chain} after height={height}, but they are damaged, on another branch, or signed by keys that the network file lacks. The backup has kept all others"
+                );
+            }
+        }
+        Ok(())
+    }
+
     fn update_snapshots(&self) -> Result<()> {
         let key_result = save_proving_keys(&self.directory.0, &self.network, &self.connection);
         let backup = self.open_backup()?;
@@ -188,7 +268,7 @@ impl BackupJob {
     }
 
     /// Writes increments until the restore points include every block that the gateways had at the start.
-    fn record_current_blocks(&self, recorder: &mut Recorder) -> Result<Manifest> {
+    fn record_current_blocks(&self, recorder: &mut Recorder) -> Result<()> {
         let epoch = Duration::from_millis(self.network.genesis.timing.epoch_ms);
         let (mut target_heights, mut progress_time) = (BTreeMap::new(), Instant::now());
         loop {
@@ -227,8 +307,7 @@ impl BackupJob {
                 .flat_map(|manifest| manifest.chains.keys());
             let mut chains = [&ChainId::Root].into_iter().chain(stored_chains);
             let Some(chain) = chains.find(|chain| !is_covered(chain)) else {
-                self.update_snapshots()?;
-                return Ok(self.open_backup()?.manifest().clone());
+                return Ok(());
             };
             let timeout = match round.has_open_offer {
                 true => DOWNLOAD_TIMEOUT,
@@ -271,12 +350,19 @@ impl BackupJob {
     }
 
     fn follow_chains(self: Arc<Self>) -> Result<()> {
-        let (mut snapshot_thread, mut warning_time) = (None, None::<Instant>);
+        let (mut has_maintenance, mut warning_time) = (false, None::<Instant>);
         self.run_recorder(|recorder| {
             loop {
                 let start_time = Instant::now();
                 let round = self.record_increment(recorder)?;
-                if let Some(failure) = round.failures.first()
+                let mut chains = recorder
+                    .manifest()
+                    .into_iter()
+                    .flat_map(|manifest| manifest.chains.keys());
+                let missing_tip = (chains
+                    .find(|chain| !round.is_truncated && !round.current_chains.contains(chain)))
+                .map(|chain| format!("none has supplied its newest block of chain={chain}"));
+                if let Some(failure) = round.failures.first().or(missing_tip.as_ref())
                     && warning_time.is_none_or(|time| time.elapsed() >= WARNING_INTERVAL)
                 {
                     let failure_count = round.failures.len();
@@ -287,10 +373,10 @@ impl BackupJob {
                     warning_time = Some(Instant::now());
                 }
                 if !round.is_truncated {
-                    if recorder.manifest().is_some() {
-                        let job = self.clone();
-                        snapshot_thread
-                            .get_or_insert_with(|| spawn_blocking(move || job.repeat_snapshots()));
+                    if recorder.manifest().is_some()
+                        && !std::mem::replace(&mut has_maintenance, true)
+                    {
+                        self.start_maintenance();
                     }
                     thread::sleep(INCREMENT_INTERVAL.saturating_sub(start_time.elapsed()));
                 }
@@ -298,28 +384,44 @@ impl BackupJob {
         })
     }
 
-    /// A snapshot executes a day of blocks, so it must not delay the increments. A panic is a failure too.
-    fn repeat_snapshots(&self) {
-        loop {
-            let result = catch_unwind(AssertUnwindSafe(|| self.update_snapshots()))
-                .unwrap_or_else(|_| Err(anyhow!("the update has panicked")));
-            self.has_snapshot_failure
-                .store(result.is_err(), Ordering::Relaxed);
-            if let Err(error) = result {
-                tracing::error!("cannot update the snapshots: {error:#}");
+    /// A snapshot executes a day of blocks, and a pass reads all increments, so neither may delay a new
+    /// increment. The increments that the next snapshot needs have a pass of their own.
+    fn start_maintenance(self: &Arc<Self>) {
+        self.repeat_task("update the snapshots", |job| {
+            let result = catch_panic(|| job.update_snapshots());
+            (job.has_snapshot_failure).store(result.is_err(), Ordering::Relaxed);
+            result
+        });
+        self.repeat_task("check the recent increments", |job| {
+            let min_time_ms = get_unix_time_ms().saturating_sub(job.snapshot_interval_ms);
+            catch_panic(|| job.scrub_increments(min_time_ms, SCRUB_PAUSE_FACTOR))
+        });
+        self.repeat_task("check all increments", |job| {
+            catch_panic(|| job.scrub_increments(0, SCRUB_PAUSE_FACTOR))
+        });
+    }
+
+    fn repeat_task(self: &Arc<Self>, action: &'static str, run_task: fn(&Self) -> Result<()>) {
+        let job = self.clone();
+        spawn_blocking(move || {
+            loop {
+                if let Err(error) = run_task(&job) {
+                    tracing::error!("cannot {action}: {error:#}");
+                }
+                thread::sleep(MAINTENANCE_INTERVAL);
             }
-            thread::sleep(SNAPSHOT_CHECK_INTERVAL);
-        }
+        });
     }
 
     fn encode_metrics(&self) -> String {
-        let age_ms =
-            get_unix_time_ms().saturating_sub(self.restore_time_ms.load(Ordering::Relaxed));
+        let restore_time_ms = self.restore_time_ms.load(Ordering::Relaxed);
+        let intact_time_ms = self.scrubber.get_intact_time_ms().unwrap_or(u64::MAX);
+        let age_ms = get_unix_time_ms().saturating_sub(restore_time_ms.min(intact_time_ms));
         let has_failure = self.has_snapshot_failure.load(Ordering::Relaxed);
         let (mut registry, mut text) = (Registry::with_prefix("shardnote_backup"), String::new());
         registry.register(
             "age_seconds",
-            "The age of the oldest restore point",
+            "The age of the oldest restore point before any damaged increment",
             ConstGauge::new(age_ms as f64 / 1000.0),
         );
         registry.register(
@@ -330,4 +432,10 @@ impl BackupJob {
         encode(&mut text, &registry).expect("writing to a String cannot fail");
         text
     }
+}
+
+/// A panic must not end a repeated task unnoticed.
+fn catch_panic(run_task: impl FnOnce() -> Result<()>) -> Result<()> {
+    catch_unwind(AssertUnwindSafe(run_task))
+        .unwrap_or_else(|_| Err(anyhow!("the task has panicked")))
 }

@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use clap::Args;
 use serde_json::json;
 use shardnote_backup::BackupDirectory;
@@ -24,6 +24,9 @@ pub struct RestoreCommand {
     /// Restore the backup as of this increment [default: the newest]
     #[arg(long = "increment", value_name = "NUMBER")]
     sequence: Option<u64>,
+    /// Restore the node although old blocks are damaged. Wallets work only if another node or a gateway has them
+    #[arg(long)]
+    allow_missing_blocks: bool,
 }
 
 impl RestoreCommand {
@@ -48,6 +51,10 @@ impl RestoreCommand {
                 let header = &restored.state.header;
                 let (height, timestamp_ms) = (header.height, header.context.timestamp_ms);
                 let has_full_history = history.coverage().is_complete();
+                ensure!(
+                    has_full_history || self.allow_missing_blocks,
+                    "the backup lacks old blocks of chain={chain}, without which no light wallet syncs and no wallet can be restored. Repair it with `shardnote backup --from`, or use another backup. If other nodes or a gateway have those blocks, pass --allow-missing-blocks"
+                );
                 let json = json!({
                     "chain": chain,
                     "increment": sequence,

@@ -60,6 +60,7 @@ impl VerifyCommand {
             BTreeMap::new(),
         );
         for (chain, result) in results {
+            let result = result?;
             errors.extend(backup.check_key_changes(chain, &network.key_changes).err());
             match result {
                 Ok(restored) => {
@@ -117,14 +118,23 @@ impl VerifyCommand {
     }
 }
 
-/// Executes `chain` from its newest usable snapshot.
+/// Executes `chain` from its newest usable snapshot. A failure of `work_directory` is the outer error, because
+/// it says nothing about the backup.
 fn rehearse_restore(
     backup: &Backup,
     chain: ChainId,
     work_directory: &Path,
-) -> Result<RestoredChain, BackupError> {
+) -> Result<Result<RestoredChain, BackupError>> {
     let path = work_directory.join(chain.to_string());
-    let result = backup.restore_chain(chain, &FjallStore::open(&path)?, None);
-    std::fs::remove_dir_all(&path).map_err(|cause| BackupError::File { path, cause })?;
-    result
+    let run_rehearsal = || {
+        let result = backup.restore_chain(chain, &FjallStore::open(&path)?, None);
+        std::fs::remove_dir_all(&path)?;
+        match result {
+            Err(BackupError::Store(error)) => Err(error.into()),
+            result => anyhow::Ok(result),
+        }
+    };
+    run_rehearsal().with_context(|| {
+        format!("cannot keep the state of chain={chain} in {path:?}; pass another --work-dir")
+    })
 }

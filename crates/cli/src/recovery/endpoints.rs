@@ -1,21 +1,20 @@
 //! The nodes and gateways of a network file, and backups on this machine, as sources of a recovery.
 
-use std::{collections::BTreeMap, ops::Range, path::Path, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, ops::Range, path::Path, time::Duration};
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use shardnote_api::{
     ApiError, ChainTip, ClientOptions, GatewayClient, NodeClient,
     recovery::{RecoveryRequest, RecoveryResponse},
 };
-use shardnote_backup::{Backup, BackupDirectory};
-use shardnote_history::History;
+use shardnote_backup::FrameSource;
 use shardnote_protocol::{
     block::Block, certificate::Segment, chain::ChainId, committee_tracker::CommitteeTracker,
     network::Network, recovery::Source,
 };
 use shardnote_recovery::Endpoints;
 
-use crate::{backup::open_backup, connection::Connection};
+use crate::{backup::LocalSource, connection::Connection};
 
 /// A node may have to verify the proofs of several full blocks, after the requests of other operators.
 const WORK_TIMEOUT: Duration = Duration::from_secs(120);
@@ -25,49 +24,8 @@ pub(super) struct NetworkEndpoints {
     nodes: BTreeMap<(ChainId, u8), NodeClient>,
     /// A gateway with an unusable URL is a silent one.
     gateways: Vec<Result<GatewayClient, ApiError>>,
-    backups: Vec<LocalArchive>,
+    backups: Vec<LocalSource>,
     epoch: Duration,
-}
-
-/// The blocks in a directory on this machine.
-enum LocalArchive {
-    /// One chain in a copy of a node's or a gateway's data directory.
-    History(Arc<History>),
-    /// What `shardnote backup` writes.
-    Increments(Box<Backup>),
-}
-
-impl LocalArchive {
-    fn get_tip(&self, chain: ChainId) -> Option<ChainTip> {
-        match self {
-            Self::History(history) => Some(ChainTip {
-                chain,
-                height: history.head_height(),
-                timestamp_ms: history.head().map_or(0, |head| head.context.timestamp_ms),
-                claimed_height: history.get_claimed_height().ok(),
-            }),
-            Self::Increments(backup) => {
-                backup.manifest().chains.get(&chain).map(|entry| ChainTip {
-                    chain,
-                    height: entry.tip.height,
-                    timestamp_ms: entry.tip.timestamp_ms,
-                    claimed_height: Some(entry.tip.height),
-                })
-            }
-        }
-    }
-
-    /// A damaged block is absent. Its source then counts as damaged, because it claims that height.
-    fn read_frame(&self, chain: ChainId, heights: Range<u64>) -> Vec<Segment<Block>> {
-        match self {
-            Self::History(history) => history.read_frame(heights),
-            Self::Increments(backup) => (backup.read_frame(chain, heights))
-                .inspect_err(
-                    |error| tracing::warn!(%chain, "cannot read blocks of a backup: {error}"),
-                )
-                .unwrap_or_default(),
-        }
-    }
 }
 
 impl NetworkEndpoints {
@@ -109,21 +67,7 @@ impl NetworkEndpoints {
         network: &Network,
         chain: ChainId,
     ) -> Result<()> {
-        let backup_directory = BackupDirectory(directory.to_owned());
-        if backup_directory.holds_backup()? {
-            let backup = open_backup(backup_directory, network, None)
-                .with_context(|| format!("cannot read the backup in {directory:?}"))?;
-            self.backups
-                .push(LocalArchive::Increments(Box::new(backup)));
-            return Ok(());
-        }
-        let mut path = directory.join("history");
-        if path.join(chain.to_string()).try_exists().unwrap_or(true) {
-            path.push(chain.to_string());
-        }
-        let history = History::open_read_only(path.clone(), network.genesis.clone(), chain);
-        let history = history.with_context(|| format!("cannot read the backup in {path:?}"))?;
-        self.backups.push(LocalArchive::History(history));
+        (self.backups).push(LocalSource::open(directory, network, [chain].into_iter())?);
         Ok(())
     }
 
@@ -171,7 +115,10 @@ impl Endpoints for NetworkEndpoints {
                 let tips = self.get_gateway(index)?.list_chain_tips().await?;
                 Ok(tips.into_iter().find(|tip| tip.chain == chain))
             }
-            Source::Backup(index) => Ok(self.backups[usize::from(index)].get_tip(chain)),
+            Source::Backup(index) => {
+                let tips = self.backups[usize::from(index)].list_tips();
+                Ok(tips.into_iter().find(|tip| tip.chain == chain))
+            }
             Source::Node { .. } | Source::Chain(_) => Ok(None),
         }
     }
@@ -188,9 +135,11 @@ impl Endpoints for NetworkEndpoints {
                 index,
             } => (self.nodes[&(seat_chain, index)].get_frame(chain, heights, FRAME_TIMEOUT)).await,
             Source::Gateway(index) => self.get_gateway(index)?.get_frame(chain, heights).await,
-            Source::Backup(index) => {
-                Ok(self.backups[usize::from(index)].read_frame(chain, heights))
-            }
+            // A damaged block is absent. Its source then counts as damaged, because it claims that height.
+            Source::Backup(index) => Ok((self.backups[usize::from(index)]
+                .fetch_frame(chain, heights))
+            .inspect_err(|error| tracing::warn!(%source, "cannot read blocks: {error}"))
+            .unwrap_or_default()),
             Source::Chain(_) => Ok(Vec::new()),
         }
     }

@@ -1,0 +1,129 @@
+//! Backups and data directories on this machine, as sources of a backup or a recovery.
+
+use std::{collections::BTreeMap, ops::Range, path::Path, sync::Arc};
+
+use anyhow::{Context, Result};
+use shardnote_api::ChainTip;
+use shardnote_backup::{Backup, BackupDirectory, ClaimedTip, FrameSource};
+use shardnote_command::files::read_network;
+use shardnote_history::History;
+use shardnote_protocol::{block::Block, certificate::Segment, chain::ChainId, network::Network};
+
+use super::open_backup;
+
+/// A directory whose files are only read.
+pub(crate) struct LocalSource {
+    name: String,
+    blocks: Blocks,
+}
+
+enum Blocks {
+    /// Those in the data directory of a node or a gateway.
+    Histories(BTreeMap<ChainId, Arc<History>>),
+    /// What `shardnote backup` writes.
+    Increments(Box<Backup>),
+}
+
+impl LocalSource {
+    /// Of a data directory, it opens those of `chains` that it holds, and at least one.
+    pub fn open(
+        directory: &Path,
+        network: &Network,
+        chains: impl Iterator<Item = ChainId>,
+    ) -> Result<Self> {
+        let open_blocks = || -> Result<Blocks> {
+            let backup_directory = BackupDirectory(directory.to_owned());
+            if !backup_directory.holds_backup()? {
+                return open_histories(&directory.join("history"), network, chains)
+                    .map(Blocks::Histories);
+            }
+            let saved = read_network(&backup_directory.get_network_path())?;
+            let network_id = saved.genesis.id();
+            anyhow::ensure!(
+                network_id == network.genesis.id(),
+                "it belongs to another network, with network_id={network_id}"
+            );
+            Ok(Blocks::Increments(Box::new(open_backup(
+                backup_directory,
+                &saved,
+                None,
+            )?)))
+        };
+        Ok(Self {
+            name: format!("directory={directory:?}"),
+            blocks: open_blocks()
+                .with_context(|| format!("cannot read the backup in {directory:?}"))?,
+        })
+    }
+
+    pub fn list_tips(&self) -> Vec<ChainTip> {
+        match &self.blocks {
+            Blocks::Histories(histories) => {
+                Vec::from_iter(histories.iter().map(|(&chain, history)| ChainTip {
+                    chain,
+                    height: history.head_height(),
+                    timestamp_ms: history.head().map_or(0, |head| head.context.timestamp_ms),
+                    claimed_height: history.get_claimed_height().ok(),
+                }))
+            }
+            Blocks::Increments(backup) => Vec::from_iter(backup.manifest().chains.iter().map(
+                |(&chain, entry)| ChainTip {
+                    chain,
+                    height: entry.tip.height,
+                    timestamp_ms: entry.tip.timestamp_ms,
+                    claimed_height: Some(entry.tip.height),
+                },
+            )),
+        }
+    }
+}
+
+/// A gateway has a subdirectory of `path` for each chain, and a node has its chain in `path` itself.
+fn open_histories(
+    path: &Path,
+    network: &Network,
+    chains: impl Iterator<Item = ChainId>,
+) -> Result<BTreeMap<ChainId, Arc<History>>> {
+    let (mut histories, mut first_error) = (BTreeMap::new(), None);
+    let open_history = |path, chain| History::open_read_only(path, network.genesis.clone(), chain);
+    for chain in chains {
+        let chain_path = path.join(chain.to_string());
+        let result = match chain_path.try_exists()? {
+            true => Ok(open_history(chain_path, chain)?),
+            // This fails for every chain but that of the node.
+            false => open_history(path.to_owned(), chain),
+        };
+        match result {
+            Ok(history) => drop(histories.insert(chain, history)),
+            Err(error) => drop(first_error.get_or_insert(error)),
+        }
+    }
+    match first_error.filter(|_| histories.is_empty()) {
+        Some(error) => Err(error.into()),
+        None => Ok(histories),
+    }
+}
+
+impl FrameSource for LocalSource {
+    fn name(&self) -> &str {
+        &self.name
+    }
+
+    fn fetch_tips(&self) -> Result<BTreeMap<ChainId, ClaimedTip>, String> {
+        Ok(super::convert_tips(self.list_tips()))
+    }
+
+    fn fetch_frame(
+        &self,
+        chain: ChainId,
+        heights: Range<u64>,
+    ) -> Result<Vec<Segment<Block>>, String> {
+        match &self.blocks {
+            Blocks::Histories(histories) => Ok((histories.get(&chain))
+                .map_or_else(Vec::new, |history| history.read_frame(heights))),
+            Blocks::Increments(backup) => {
+                (backup.read_frame(chain, heights)).map_err(|error| error.to_string())
+            }
+        }
+    }
+}
