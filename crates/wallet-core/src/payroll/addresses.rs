@@ -178,8 +178,11 @@ impl<'a> AddressChecker<'a> {
                 Some(UncheckedCause::EarlierNamesUnknown)
             }
             // Only their addresses tell namesakes apart.
-            Some(wages) if wage.key.number.is_none() && wages.by_address.len() > 1 => {
+            Some(wages) if wages.by_address.len() > 1 && wage.key.number.is_none() => {
                 self.check_amount(wage, previous)
+            }
+            Some(wages) if wages.by_address.len() > 1 && wages.newest.key.number.is_none() => {
+                Some(UncheckedCause::EarlierNamesUnknown)
             }
             Some(_) => None,
             None if self.is_history_inherited && at_address.is_none() => {

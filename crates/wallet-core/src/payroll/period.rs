@@ -91,8 +91,12 @@ impl Period {
             && (earlier.other_words.iter()).all(|word| self.other_words.contains(word))
     }
 
+    pub fn has_same_month(&self, other: &Self) -> bool {
+        self.month == other.month
+    }
+
     pub fn is_named_in(&self, memo: &Memo) -> bool {
-        Self::from_text(&memo.to_string()).is_some_and(|period| period.month == self.month)
+        Self::from_text(&memo.to_string()).is_some_and(|period| period.has_same_month(self))
     }
 }
 

@@ -33,6 +33,9 @@ pub(super) struct Repetition {
     pub line_number: u64,
 }
 
+/// The due rows of each address and amount, in the order of their memos.
+type RowIndex<'a> = HashMap<(&'a Address, u64), Vec<&'a Row>>;
+
 /// The due rows that one payroll has paid with the same address and amount.
 struct EqualWages<'a> {
     payroll: &'a EarlierPayroll,
@@ -52,8 +55,12 @@ pub(super) fn find_repetition<'a>(
     let is_next_month = other_payrolls()
         .filter_map(|payroll| Period::from_id(&payroll.id))
         .any(|earlier| (period.as_ref()).is_some_and(|period| period.follows(&earlier)));
-    let mut matches =
-        Vec::from_iter(other_payrolls().map(|payroll| match_wages(due_rows, payroll)));
+    let mut rows = RowIndex::new();
+    for &row in due_rows {
+        (rows.entry((&row.1.address, row.1.value)).or_default()).push(row);
+    }
+    (rows.values_mut()).for_each(|rows| rows.sort_by_key(|(_, output)| &output.memo));
+    let mut matches = Vec::from_iter(other_payrolls().map(|payroll| match_wages(&rows, payroll)));
     matches.retain(|equal| !equal.pairs.is_empty());
     let max_age_ms = compute_max_age(&matches, due_rows.len());
     let mut repetitions = Vec::new();
@@ -63,8 +70,9 @@ pub(super) fn find_repetition<'a>(
         let is_same_period = periods.is_some_and(|(period, earlier)| period.extends(earlier));
         let is_copy = |((_, output), wage): &&(&Row, &EarlierWage)| {
             let is_other_month = is_next_month
-                && !is_same_period
-                && periods.is_some_and(|(_, earlier)| !earlier.is_named_in(&output.memo));
+                && periods.is_some_and(|(period, earlier)| {
+                    !period.has_same_month(earlier) && !earlier.is_named_in(&output.memo)
+                });
             !has_other_memo(output, wage)
                 && !is_other_month
                 && (is_same_period || now_ms.saturating_sub(wage.timestamp_ms) <= max_age_ms)
@@ -100,21 +108,18 @@ fn has_other_memo(output: &PlannedOutput, wage: &EarlierWage) -> bool {
     output.memo != wage.memo && ![&output.memo, &wage.memo].contains(&&Memo::default())
 }
 
-/// Pairs each paid wage of `payroll` with at most one of `due_rows`.
-fn match_wages<'a>(due_rows: &[&'a Row], payroll: &'a EarlierPayroll) -> EqualWages<'a> {
-    let mut wages = HashMap::<(&Address, u64), Vec<&EarlierWage>>::new();
+/// Pairs each paid wage of `payroll` with at most one of `rows`.
+fn match_wages<'a>(rows: &RowIndex<'a>, payroll: &'a EarlierPayroll) -> EqualWages<'a> {
+    let mut groups = HashMap::<_, Vec<&EarlierWage>>::new();
     for wage in payroll.wages.iter().filter(|wage| wage.is_paid) {
-        (wages.entry((&wage.address, wage.amount)).or_default()).push(wage);
+        (groups.entry((&wage.address, wage.amount)).or_default()).push(wage);
     }
-    // Equal memos pair with each other if both sides are in their order.
-    (wages.values_mut()).for_each(|wages| wages.sort_by(|left, right| right.memo.cmp(&left.memo)));
-    let mut rows = due_rows.to_vec();
-    rows.retain(|(_, output)| wages.contains_key(&(&output.address, output.value)));
-    rows.sort_by(|(_, left), (_, right)| left.memo.cmp(&right.memo));
-    let mut pairs = Vec::from_iter(
-        rows.into_iter()
-            .filter_map(|row| Some((row, wages.get_mut(&(&row.1.address, row.1.value))?.pop()?))),
-    );
+    let mut pairs = Vec::new();
+    for (key, mut wages) in groups {
+        // Equal memos pair with each other if both sides are in their order.
+        wages.sort_by_key(|wage| &wage.memo);
+        pairs.extend(rows.get(&key).into_iter().flatten().copied().zip(wages));
+    }
     pairs.sort_by_key(|((line_number, _), _)| *line_number);
     EqualWages { payroll, pairs }
 }
@@ -157,6 +162,12 @@ mod tests {
             (&[("a", 0), ("b", 30 * 24)], "c", 58 * 24, false),
             (&[("a", 0), ("b", 24)], "c", 30, true),
             (&[("a", 0), ("b", 24)], "c", 48, false),
+            (
+                &[("2027-01", 0), ("february", 30 * 24)],
+                "2027-02",
+                31 * 24,
+                true,
+            ),
             (&[("2027-01", 0)], "2027-01-retry", 90 * 24, true),
         ] {
             let payrolls = Vec::from_iter(hours.iter().map(build_payroll));

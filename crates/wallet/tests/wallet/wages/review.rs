@@ -1,13 +1,13 @@
 //! The comparison of a payroll with earlier ones, and the controls of an unattended run.
 
-use shardnote_protocol::amount::Amount;
+use shardnote_protocol::{amount::Amount, request::RequestKind};
 use shardnote_wallet::{
     Employee, HistoryQuery, NamedWages, PaymentOptions, PayrollControl, PayrollPlan, ReviewedWage,
-    Wage, Wallet,
+    UncheckedCause, Wage, Wallet,
 };
 
-use super::identity::restore_employer;
-use crate::harness::*;
+use super::identity::{build_untimed_options, interrupt_call, restore_employer, save_transactions};
+use crate::{harness::*, simulated_host::Device};
 
 /// One wallet with the addresses `a` to `z`.
 struct Staff(Vec<Wage>);
@@ -378,5 +378,74 @@ async fn repetition_is_told_from_the_next_pay_period() {
             "{id} {text}"
         );
         assert_eq!(plan.recurring_count, expected.unwrap_or(0), "{id} {text}");
+    }
+}
+
+#[tokio::test]
+async fn namesakes_of_a_payroll_without_numbers_are_unchecked() {
+    let (_harness, employer, staff) = pay_january().await;
+    staff.pay(&employer, "shop", "/Wu/e/100 /Wu/f/200").await;
+    let review = staff
+        .review(&employer, "shop-2", "8/Wu/f/110 9/Wu/e/210")
+        .await;
+    assert_eq!(review, "EarlierNamesUnknown:2");
+}
+
+/// The only saved transaction is the split for two invoices.
+#[tokio::test]
+async fn amendment_of_an_unsent_wage_is_unchecked_unless_it_keeps_the_address() {
+    let harness = Harness::start().await;
+    harness.create_founder(1000).await;
+    let (staff, device) = (
+        Staff::create(&harness).await,
+        Device::restore(&harness, "laptop").await,
+    );
+    let plan_rows = async |address_index: usize, amount, amends_revision| {
+        let wages = [("1", 0, 10), ("2", address_index, amount)].map(|(number, index, amount)| {
+            let mut wage = Wage {
+                line_number: number.parse().unwrap(),
+                amount,
+                ..staff.0[index].clone()
+            };
+            wage.payee.kind = RequestKind::Invoice;
+            (
+                wage,
+                Employee {
+                    number: number.into(),
+                    name: String::new(),
+                },
+            )
+        });
+        let wages = NamedWages {
+            wages: wages.into(),
+            has_unread_names: false,
+        };
+        let options = PaymentOptions {
+            amends_revision,
+            ..build_untimed_options()
+        };
+        (device
+            .wallet
+            .plan_named_payroll("may".parse().ok(), wages, &options)
+            .await)
+            .unwrap()
+    };
+    let run = async {
+        (device
+            .wallet
+            .run_payroll(&plan_rows(1, 20, None).await, &build_untimed_options()))
+        .await
+    };
+    save_transactions(&harness, interrupt_call(&harness, &device, run, 1).await.1);
+    for (address_index, expected) in [
+        (1, vec![]),
+        (2, vec![(UncheckedCause::UnsentWage, vec![2])]),
+    ] {
+        let plan = device
+            .run_to_end(&harness, plan_rows(address_index, 21, Some(1)))
+            .await;
+        let unchecked =
+            (plan.review.unchecked.iter()).map(|wages| (wages.cause, wages.lines.clone()));
+        assert_eq!(Vec::from_iter(unchecked), expected);
     }
 }
