@@ -11,4 +11,5 @@ like employee numbers.
 
 **Test.** `crates/payroll-file/tests/payroll_files/balances.rs`, which has the cases of the deleted reader's tests.
 
-**Cost.** Two more passes over the file, for its encoding and its decimal separator.
+**Cost.** Two more passes over the file, for its encoding and its decimal separator. A dry run of 1 million rows takes 5.3 s of
+CPU time instead of 0.9 s, in one run each on a busy machine.
