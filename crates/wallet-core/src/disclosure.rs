@@ -138,6 +138,10 @@ pub(crate) async fn disclose_part(
 ) -> Result<(Disclosure, Payment)> {
     let part = context.read_store(move |store| {
         let part = store.select_part(&id, store.list_parts(&id)?, &selector)?;
+        // Rule FENCE-4: another copy may have paid the id, or paid it again.
+        if (part.as_ref()).is_none_or(|part| !part.status.is_live()) {
+            store.check_current()?;
+        }
         let part = part.ok_or(WalletError::UnknownPayment)?;
         Ok((store.pays_return_address(&part)?, part))
     });

@@ -619,6 +619,16 @@ impl WalletError {
         }
     }
 
+    /// Tells whether the error can be due to income or a payment that the store lacks.
+    pub(crate) fn needs_sync(&self) -> bool {
+        matches!(
+            self,
+            Self::InsufficientPrivateFunds { .. }
+                | Self::InsufficientClearFunds { .. }
+                | Self::RequestExpired { .. }
+        )
+    }
+
     /// Tells whether a sync failed only because of the gateways, so that the next one may succeed.
     pub fn is_gateway_failure(&self) -> bool {
         matches!(

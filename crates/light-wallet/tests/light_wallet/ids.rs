@@ -163,3 +163,42 @@ async fn idle_device_refuses_an_equal_payment_for_one_day_only() {
             .unwrap();
     }
 }
+
+/// Rule FENCE-4.
+#[tokio::test(start_paused = true)]
+async fn stale_copy_denies_neither_a_payment_nor_its_funds() {
+    for kind in KINDS {
+        let (world, options) = (World::start().await, build_options(WaitTarget::Saved));
+        let employer = world.create_funded_wallet_of(kind, 100).await;
+        let laptop = world.create_wallet_of_kind(kind).await;
+        let request = laptop.issue_request(RequestKind::Standing).await;
+        let phone = laptop.copy_database();
+        let height = phone.sync().await.unwrap().height;
+        let wage = build_transfer("wage", &request, 50, "");
+        pay_transfer(&employer, wage, WaitTarget::Settled)
+            .await
+            .unwrap();
+        laptop.pay_member("rent", HOME_SHARD, 10).await;
+
+        world.set_all_faults(Some(crate::gateway::Fault::Stale { height }));
+        let (phone, rent) = (
+            phone.open_again(),
+            laptop.build_payment("rent", HOME_SHARD, 10),
+        );
+        let whole_balance = Transfer {
+            amount: TransferAmount::All,
+            ..build_transfer("rest", &world.create_payee(HOME_SHARD), 0, "")
+        };
+        let amount = shardnote_protocol::amount::Amount(10);
+        let wages = crate::moves::build_wages(&world, 1);
+        for error in [
+            phone.pay(&rent, &options).await.err(),
+            phone.quote_request(&rent, amount, &options).await.err(),
+            phone.prepare_transfer(whole_balance, &options).await.err(),
+            phone.plan_payroll(None, wages, &options).await.err(),
+            phone.disclose_payment(&rent.id, None).await.err(),
+        ] {
+            assert_eq!(error.map(|error| error.code()), Some("stale"), "{kind:?}");
+        }
+    }
+}

@@ -375,3 +375,97 @@ async fn successor_pays_only_the_rest_of_an_unfinished_payroll() {
         assert_eq!(new.read_status("january").await, PaymentStatus::Settled);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn refused_move_leaves_the_wallet_working() {
+    for (kind, has_clear_balance) in [
+        (WalletKind::Light, false),
+        (WalletKind::Scan, false),
+        (WalletKind::Scan, true),
+    ] {
+        let (world, options) = (World::start().await, PaymentOptions::default());
+        let old = world.create_funded_wallet_of(kind, 100).await;
+        if has_clear_balance {
+            let unshield = PaymentRequest::new(Operation::Unshield { amount: 20 });
+            old.pay(&unshield, &options).await.unwrap();
+        }
+        let new = derive_successor(&old, REMOTE_SHARD).await.unwrap();
+        world.start_refunds(REMOTE_SHARD).await;
+        start_move(&old, &new).await;
+        assert!(old.moves().continue_move(&new, &options).await.is_err());
+        let member = world.create_payee(HOME_SHARD);
+        assert_eq!(try_payment(&old, "rent", &member).await, "settled");
+        assert_eq!(
+            try_payment(&restore_device(&old).await, "taxi", &member).await,
+            "settled"
+        );
+
+        world.cut_off_chains(&[]);
+        world.wait_for_epochs(6).await;
+        assert!(continue_move(&old, &new).await.has_moved);
+        assert_eq!(try_payment(&new, "taxi", &member).await, "inherited_id");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn successor_that_has_money_gets_its_ids_although_another_move_excludes_it() {
+    for kind in KINDS {
+        let world = World::start().await;
+        let old = world.create_funded_wallet_of(kind, 100).await;
+        let (request, member) = (
+            old.issue_request(RequestKind::Standing).await,
+            world.create_payee(HOME_SHARD),
+        );
+        assert_eq!(try_payment(&old, "rent", &member).await, "settled");
+        let derived = derive_successor(&old, REMOTE_SHARD).await.unwrap();
+        interrupt_move(&old, &derived).await;
+        let employer = world.create_funded_wallet_of(kind, 100).await;
+        assert_eq!(try_payment(&employer, "wage", &request).await, "settled");
+        move_wallet(&restore_device(&old).await, kind).await;
+        let refusal = old
+            .moves()
+            .continue_move(&derived, &PaymentOptions::default())
+            .await;
+        assert_eq!(refusal.unwrap_err().code(), "wallet_moved");
+        let copy = restore_device(&derived).await;
+        assert_eq!(try_payment(&copy, "rent", &member).await, "inherited_id");
+        assert_eq!(try_payment(&copy, "taxi", &member).await, "settled");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn move_hands_over_the_id_of_a_payment_that_wins_its_only_note() {
+    let world = World::start().await;
+    let old = world.create_funded_wallet_of(WalletKind::Scan, 100).await;
+    let (copy, new) = (old.copy_database(), world.create_funded_wallet(100).await);
+    let (rent, options) = (
+        copy.build_payment("rent", HOME_SHARD, 100 - FEE),
+        PaymentOptions::default(),
+    );
+    let proven = copy
+        .prove_transaction(&rent, &options)
+        .await
+        .unwrap()
+        .unwrap();
+    start_move(&old, &new).await;
+    let (sender, mut receiver) = tokio::sync::mpsc::unbounded_channel();
+    let move_options = PaymentOptions {
+        on_event: Some(std::sync::Arc::new(move |event| {
+            if matches!(event, shardnote_wallet_core::PaymentEvent::Proving) {
+                sender.send(()).ok();
+            }
+        })),
+        ..PaymentOptions::default()
+    };
+    let pay_during_proof = async {
+        receiver.recv().await;
+        copy.submit_transaction(proven, &options).await.unwrap();
+    };
+    let moves = old.moves();
+    let (report, ()) = tokio::join!(moves.continue_move(&new, &move_options), pay_during_proof);
+    assert_eq!(report.unwrap().moved.0, 0);
+    assert_eq!(
+        try_payment(&new, "rent", &world.create_payee(HOME_SHARD)).await,
+        "inherited_id"
+    );
+}

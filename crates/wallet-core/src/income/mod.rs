@@ -70,15 +70,22 @@ impl Income<'_> {
                 "the address is the wallet's own, and a payment to oneself is no income",
             ));
         }
-        let address = address.clone();
+        let (address, ids) = (address.clone(), ids.to_vec());
         let read = move |store: &Store| {
             let payments = store.list_by_address(&address, Direction::Outgoing)?;
             for payment in &payments {
                 check_not_return_address(store.pays_return_address(payment)?)?;
             }
-            Ok(payments)
+            let selection = select_payments(payments, &ids);
+            // Rule FENCE-4: these results rely on the absence of other copies' payments.
+            if matches!(selection, Err(WalletError::UnknownPayment))
+                || (selection.is_ok() && ids.is_empty())
+            {
+                store.check_current()?;
+            }
+            selection
         };
-        let payments = select_payments(context.read_store(read).await?, ids)?;
+        let payments = context.read_store(read).await?;
         if (payments.iter()).any(|payment| {
             payment.status == PaymentStatus::Settled && payment.sealed_epoch.is_none()
         }) {

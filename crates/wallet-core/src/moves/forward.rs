@@ -19,7 +19,7 @@ use crate::{
         finish_pending_transactions, wait_for_payment, wait_until_saved,
     },
     status::PaymentStatus,
-    store::{Predecessor, Store, Successor},
+    store::{MoveState, Predecessor, Store, Successor},
 };
 
 /// The second round forwards what has arrived or come back during the first.
@@ -57,34 +57,34 @@ pub(super) async fn forward_money(
         .ok_or(WalletError::ViewOnly)?;
     (payer
         .context
-        .write_store(|store| store.set_successor_active(true)))
+        .write_store(|store| store.activate_successor()))
     .await?;
     for round_index in 0..=MAX_ROUND_COUNT {
         let fence = sync_past_fence(payer, options).await?;
         let state = target.state;
+        let account = Arc::clone(&successor.context.account);
         let snapshot = payer.context.read_store(move |store| {
-            store.check_move_allowed(state)?;
-            Ok((store.read_inheritance()?, store.compute_balance()?))
+            // A successor that has money needs the ids, also if another copy's move has come first.
+            let is_paid = (store.list_move_payments()?.iter())
+                .any(|(_, payment)| is_paid_to(payment, &account));
+            let refusal = match check_target(store, state) {
+                Err(refusal) if !is_paid => return Err(refusal),
+                result => result.err(),
+            };
+            Ok((store.read_inheritance()?, store.compute_balance()?, refusal))
         });
-        let (inheritance, balance) = snapshot.await?;
+        let (inheritance, balance, refusal) = snapshot.await?;
         (successor
             .context
             .write_store(move |store| store.replace_inheritance(&inheritance, state, &fence)))
         .await?;
+        if let Some(refusal) = refusal {
+            complete_inheritance(payer, successor).await?;
+            save_inherited_ids(successor, options).await?;
+            return Err(refusal);
+        }
         if round_index == MAX_ROUND_COUNT {
             break;
-        }
-        let day = payer
-            .context
-            .read_store(move |store| store.read_successor_day(state.shard));
-        if state.derived_first_day.is_some()
-            && day
-                .await?
-                .is_some_and(|day| Some(day) != state.derived_first_day)
-        {
-            return Err(WalletError::from_invalid_argument(
-                "another copy has moved to this shard first, with another successor; repeat the move into a new directory",
-            ));
         }
         let has_paid = forward_balances(wallet, target, balance, &memo, options).await?;
         if !wait_for_forwarded_money(payer, successor, options).await? && !has_paid {
@@ -94,13 +94,24 @@ pub(super) async fn forward_money(
     Ok(())
 }
 
+/// Rule MOVE-2: fails if another move excludes the successor with `state`.
+fn check_target(store: &Store, state: MoveState) -> Result<()> {
+    store.check_move_allowed(state)?;
+    let day = store.read_successor_day(state.shard)?;
+    if state.derived_first_day.is_some() && day.is_some() && day != state.derived_first_day {
+        return Err(WalletError::from_invalid_argument(
+            "another copy has moved to this shard first, with another successor; repeat the move into a new directory",
+        ));
+    }
+    Ok(())
+}
+
 /// Rule MOVE-5: records in `successor` that it has all ids of `payer`, and tells whether it has. That
 /// needs a saved transaction of a move, without which other copies of `payer` can still pay.
 pub(super) async fn complete_inheritance(payer: &Payer, successor: &Payer) -> Result<bool> {
     let payments = (payer.context).read_store(|store| store.list_move_payments());
     if payments.await?.is_empty() {
-        let deactivate = |store: &Store| store.set_successor_active(false);
-        return payer.context.write_store(deactivate).await.map(|()| false);
+        return Ok(false);
     }
     let predecessor = Predecessor::from_account(&payer.context.account);
     let write = move |store: &Store| store.write_predecessor(predecessor, false);
@@ -145,6 +156,13 @@ async fn forward_balances(
         return Ok(false);
     }
     if balance.clear.0 > fee {
+        if !options.allow_delay {
+            let shard = target.state.shard;
+            (wallet
+                .context()
+                .read_store(move |store| check_lag(store, std::iter::once(shard))))
+            .await?;
+        }
         let operation = Operation::Shield {
             amount: balance.clear.0 - fee,
         };

@@ -181,12 +181,19 @@ impl Moves<'_> {
         })?;
         let (payer, successor_payer) = (self.0.payer(), successor.payer());
         (payer.context.write_store(|store| store.record_move_start())).await?;
-        let fence = forward::sync_past_fence(successor_payer, options).await?;
-        (successor
-            .context()
-            .read_store(move |store| check_successor(store, &fence)))
-        .await?;
-        forward::forward_money(self.0, successor_payer, &target, options).await?;
+        let forwarding = async {
+            let fence = forward::sync_past_fence(successor_payer, options).await?;
+            (successor
+                .context()
+                .read_store(move |store| check_successor(store, &fence)))
+            .await?;
+            forward::forward_money(self.0, successor_payer, &target, options).await
+        };
+        let result = forwarding.await;
+        let deactivation = payer
+            .context
+            .write_store(|store| store.deactivate_unused_successor());
+        result.and(deactivation.await)?;
         let is_inherited = forward::complete_inheritance(payer, successor_payer).await?;
         forward::save_inherited_ids(successor_payer, options).await?;
         report::read_report(payer, successor_payer, is_inherited).await

@@ -194,7 +194,10 @@ pub(crate) async fn plan_payroll(
         {
             (work.revision, transaction_count) = (None, Some(0));
         }
-        let transaction_count = transaction_count.ok_or_else(insufficient_funds)?;
+        let transaction_count = transaction_count.ok_or_else(|| match sync.is_stale {
+            true => store.account.build_stale_error(),
+            false => insufficient_funds(),
+        })?;
         // Rule FENCE-4: a run without a transaction has no conflict that shows it a newer revision.
         if sync.is_stale && (transaction_count == 0 || !allow_delay) {
             return Err(store.account.build_stale_error());

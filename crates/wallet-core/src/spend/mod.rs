@@ -42,6 +42,7 @@ use crate::{
     fence::PassedFence,
     platform::Prover,
     storage::{Lease, LeaseName},
+    store::SyncState,
 };
 
 /// How often in a row a call plans again after another copy of the wallet has spent its inputs.
@@ -110,6 +111,14 @@ impl Payer {
         let (context, sync) = (&self.context, self.backend.sync_before_spend());
         let sync = context.await_with_deadline(context.clock.monotonic_time(), sync);
         context.pass_fence(sync).await
+    }
+
+    /// Rule FENCE-4: returns `error`, unless it relies on what the store lacks and `sync` is stale.
+    pub fn replace_stale_denial(&self, error: WalletError, sync: SyncState) -> WalletError {
+        match error.needs_sync() && sync.is_stale {
+            true => self.context.account.build_stale_error(),
+            false => error,
+        }
     }
 
     async fn list_expected_values(&self) -> Result<Vec<u64>> {

@@ -161,8 +161,9 @@ pub(crate) async fn quote_transfer(
     amount: Amount,
     options: &PaymentOptions,
 ) -> Result<Quote> {
-    finish_pending_transactions(payer, options).await?;
-    quote_stored_notes(payer, id, request, amount).await
+    let sync = finish_pending_transactions(payer, options).await?;
+    (quote_stored_notes(payer, id, request, amount).await)
+        .map_err(|error| payer.replace_stale_denial(error, sync))
 }
 
 /// Like [`quote_transfer`], without a request.
@@ -208,7 +209,7 @@ async fn compute_max_amount(
     operation: &Operation,
     options: &PaymentOptions,
 ) -> Result<u64> {
-    finish_pending_transactions(payer, options).await?;
+    let sync = finish_pending_transactions(payer, options).await?;
     let max_input_count = get_max_input_count(payer, id, Some(operation));
     let (backend, id) = (Arc::clone(&payer.backend), id.clone());
     let amount = payer.context.write_store(move |store| {
@@ -230,5 +231,5 @@ async fn compute_max_amount(
         store.update_intent(&id, |intent| intent.whole_balance = Some(amount))?;
         Ok(amount)
     });
-    amount.await
+    (amount.await).map_err(|error| payer.replace_stale_denial(error, sync))
 }

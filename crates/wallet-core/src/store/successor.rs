@@ -10,7 +10,7 @@ use shardnote_protocol::{
     text::PaymentId,
 };
 
-use super::{Store, sql::Blob};
+use super::{Store, payroll_registrations::get_id_range, sql::Blob};
 use crate::{
     account::Account,
     error::{Result, WalletError},
@@ -103,10 +103,22 @@ impl Store<'_> {
         (self.sql).has_row("SELECT 1 FROM local_payments WHERE id = ?1", &[&Blob(id)])
     }
 
-    /// An inactive successor stays the payee of the next move, but the wallet has not moved.
-    pub(crate) fn set_successor_active(&self, is_active: bool) -> Result<()> {
-        let sql = "UPDATE successor SET is_active = ?1 WHERE is_active != ?1";
-        self.sql.execute_statement(sql, &[&u8::from(is_active)])
+    pub(crate) fn activate_successor(&self) -> Result<()> {
+        (self.sql).execute_statement(
+            "UPDATE successor SET is_active = 1 WHERE NOT is_active",
+            &[],
+        )
+    }
+
+    /// Rule MOVE-3: lets the wallet pay again unless a transaction of a move is saved or still can be. An
+    /// inactive successor stays the payee of the next move.
+    pub(crate) fn deactivate_unused_successor(&self) -> Result<()> {
+        let [first_id, last_id] = get_id_range(&derive_move_prefix(self.account));
+        self.sql.execute_statement(
+            "UPDATE successor SET is_active = 0 WHERE is_active AND NOT EXISTS (
+                 SELECT 1 FROM payments WHERE id IS NOT NULL AND id >= ?1 AND id <= ?2 AND +status != 'failed')",
+            &[&first_id, &last_id],
+        )
     }
 
     fn read_active_successor(&self) -> Result<Option<Successor>> {
