@@ -26,7 +26,7 @@ pub use gateway::{FollowedChain, GatewayObservation, assess_gateway};
 pub use maintenance::StopCheck;
 pub use network::assess_network;
 pub use node::{NodeHealth, NodeObservation, NodePhase, assess_node};
-pub use observation::{LedgerObservation, NetworkObservation, ShardObservation};
+pub use observation::{LedgerObservation, NetworkObservation, Observer, ShardObservation};
 pub use progress::{ObservationTime, ProgressWatch, Tip};
 pub use submissions::{SubmissionCounts, SubmissionWindow};
 pub use summary::{Summary, SummaryLevel, summarize_chain, summarize_network};

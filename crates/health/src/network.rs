@@ -26,7 +26,9 @@ pub fn assess_network(observation: &NetworkObservation) -> Health {
     match &observation.ledger {
         Some(ledger) => {
             add_ledger_problems(&mut health, observation, ledger);
-            add_settlement_problems(&mut health, observation, ledger);
+            if !observation.is_archive_behind() {
+                add_settlement_problems(&mut health, observation, ledger);
+            }
         }
         None => health.add_problem(
             Critical,
@@ -39,7 +41,7 @@ pub fn assess_network(observation: &NetworkObservation) -> Health {
         (
             Critical,
             "nodes_unreachable",
-            "fewer than 7 nodes answer, although blocks still arrive, in",
+            "fewer than 7 nodes answer in",
             |committee| committee.condition == ChainCondition::Unreachable,
         ),
         (
@@ -86,6 +88,12 @@ pub fn assess_network(observation: &NetworkObservation) -> Health {
             refusing.map(|(name, _)| name),
         );
     }
+    health.add_listed_problem(
+        Critical,
+        "no_read_fence",
+        "wallets are stale, because no gateway reaches 7 voting nodes of",
+        (observation.shards_without_fences.iter()).map(|&shard| ChainId::Shard(shard)),
+    );
     add_operator_problem(&mut health, observation);
     health
 }
@@ -97,6 +105,11 @@ fn add_operator_problem(health: &mut Health, observation: &NetworkObservation) {
     ) else {
         return;
     };
+    if observation.has_failed_peer_links() {
+        let description = "other gateways reach enough operators, but this one does not reach";
+        let names = observation.list_failed_operators();
+        return health.add_listed_problem(Warning, "operators_unreachable", description, names);
+    }
     let has_entry_gateway = (operators.values().flatten())
         .any(|gateway| observation.serves_tables(gateway) && !gateway.has_problem("too_few_peers"));
     health.add_listed_problem(

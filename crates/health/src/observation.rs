@@ -1,11 +1,12 @@
 //! What an observer has learned about a network.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use shardnote_protocol::chain::{ChainId, ShardId};
 use shardnote_protocol::compact::NetworkStatus;
 use shardnote_protocol::genesis::Genesis;
 use shardnote_protocol::header::compute_private_pool;
+use shardnote_protocol::operator::QUERY_OPERATOR_COUNT;
 use shardnote_protocol::tree::TREE_CAPACITY;
 
 use crate::{ChainCondition, CommitteeHealth, Health, ObservationTime, Tip};
@@ -96,9 +97,20 @@ impl LedgerObservation {
     }
 }
 
+/// Who makes an observation.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Observer {
+    /// It reads the ledger from the gateways that it asks.
+    Client,
+    /// It reads the ledger from its own archive, and asks all operators. `operator` is its own, if
+    /// that is public.
+    Gateway { operator: Option<String> },
+}
+
 /// What an observer has learned about a network.
 #[derive(Clone, Debug)]
 pub struct NetworkObservation {
+    pub observer: Observer,
     /// When `ledger` arrived.
     pub time: ObservationTime,
     /// `None` if no gateway has provided a verified root block.
@@ -114,6 +126,8 @@ pub struct NetworkObservation {
     pub gateway_progress: BTreeMap<ChainId, bool>,
     /// `gateway_progress` covers every gateway of the network.
     pub has_asked_all_gateways: bool,
+    /// The advancing shards of which no gateway has given the observer a read fence.
+    pub shards_without_fences: BTreeSet<ShardId>,
 }
 
 impl NetworkObservation {
@@ -154,7 +168,58 @@ impl NetworkObservation {
         2 * reporting.count() > self.gateways.len()
     }
 
-    /// Whether the observer has asked nodes and knows nothing recent, from them or from a block.
+    /// Whether the observer is a gateway that still waits for the first answer or failure of an operator.
+    pub(crate) fn awaits_operators(&self) -> bool {
+        self.observer != Observer::Client && self.operators.is_none()
+    }
+
+    /// Whether the observer is a gateway that reaches too few operators, while all that it reaches
+    /// serve tables and reach enough.
+    pub fn has_failed_peer_links(&self) -> bool {
+        let (Observer::Gateway { operator }, Some(operators)) = (&self.observer, &self.operators)
+        else {
+            return false;
+        };
+        let reached = (operators.iter()).filter(|(_, gateways)| !gateways.is_empty());
+        let peers = Vec::from_iter(
+            reached
+                .clone()
+                .filter(|(name, _)| Some(*name) != operator.as_ref()),
+        );
+        let is_entry =
+            |gateway: &Health| self.serves_tables(gateway) && !gateway.has_problem("too_few_peers");
+        operators.len() >= QUERY_OPERATOR_COUNT
+            && reached.count() < QUERY_OPERATOR_COUNT
+            && !peers.is_empty()
+            && peers
+                .iter()
+                .all(|(_, gateways)| gateways.iter().any(is_entry))
+    }
+
+    /// Whether the observer is a gateway whose archive lacks the recent blocks that the root's nodes report.
+    pub(crate) fn is_archive_behind(&self) -> bool {
+        let condition = self.get_condition(ChainId::Root);
+        self.observer != Observer::Client
+            && self.ledger.is_some()
+            && self.is_root_old()
+            && matches!(
+                condition,
+                Some(ChainCondition::Healthy | ChainCondition::Degraded)
+            )
+    }
+
+    /// Whether most operators answer that they receive no blocks either.
+    fn is_stall_confirmed(&self) -> bool {
+        self.operators.as_ref().is_some_and(|operators| {
+            let is_stalled = |gateway: &Health| gateway.lists_subject("stalled", ChainId::Root);
+            let confirming =
+                (operators.values()).filter(|gateways| gateways.iter().any(is_stalled));
+            2 * confirming.count() > operators.len().max(2)
+        })
+    }
+
+    /// Whether the observer has asked nodes and knows nothing recent, from them, from a block or from
+    /// the operators.
     pub(crate) fn is_disconnected(&self) -> bool {
         !self.committees.is_empty()
             && self
@@ -163,5 +228,6 @@ impl NetworkObservation {
                 .all(CommitteeHealth::is_unreachable)
             && self.is_root_old()
             && !self.gateway_progress.values().any(|is_recent| *is_recent)
+            && !self.is_stall_confirmed()
     }
 }

@@ -44,6 +44,7 @@ fn get_usable_ledger<'a>(
         _ if observation.is_disconnected() => Err("no node answers"),
         None if observation.gateways.is_empty() => Err("no gateway answers"),
         None => Err("no gateway has a root block"),
+        _ if observation.is_archive_behind() => Err("this gateway is behind"),
         _ if health.has_problem("future_timestamp") => Err("a clock is wrong"),
         Some(ledger) => Ok(ledger),
     }
@@ -97,6 +98,15 @@ pub fn summarize_network(observation: &NetworkObservation, health: &Health) -> S
             _ => format!("members of {}", describe_shards(&shards)),
         };
         clauses.push(format!("{prefix}{subject} {predicate}"));
+    }
+    if clauses.is_empty() && health.is_serving() && observation.awaits_operators() {
+        let text = "you can pay, and it is not known yet whether phones see new payments";
+        return Summary::new(SummaryLevel::Unknown, text);
+    }
+    let unfenced_shards = Vec::from_iter(observation.shards_without_fences.iter().copied());
+    if !unfenced_shards.is_empty() {
+        let shards = describe_shards(&unfenced_shards);
+        clauses.push(format!("members of {shards} cannot confirm payments"));
     }
     let is_only_unknown = clauses.len() == 1 && !list_shards(ShardService::Unknown).is_empty();
     let level = match health.is_serving() {

@@ -18,6 +18,8 @@ fn observe_network() -> NetworkObservation {
     let chains =
         (shards.iter().flat_map(|shard| [shard.chain(), shard.zone])).chain([ChainId::Root]);
     NetworkObservation {
+        observer: Observer::Client,
+        shards_without_fences: Default::default(),
         time: TIME,
         committees: (chains.clone())
             .map(|chain| (chain, assess_kinds("..........", None)))
@@ -153,6 +155,11 @@ fn says_what_members_can_do_with_and_without_the_answers_of_nodes() {
             |network| get_ledger(network).receipt_leaf_count = u64::MAX,
             Critical,
             "Payments work, but an operator must act",
+        ),
+        (
+            |network| network.shards_without_fences.extend([ShardId(1)]),
+            Critical,
+            "Members of shard 1 cannot confirm payments",
         ),
         (
             |network| get_ledger(network).private_pool = -1,
@@ -323,4 +330,89 @@ fn a_recent_report_does_not_outweigh_a_gateway_without_new_blocks() {
     network.gateway_progress.insert(SHARD, false);
     let expected = "It is not known whether members of shard 0 can pay";
     assert_eq!(summarize_observation(&network).text, expected);
+}
+
+fn add_operator_problem(network: &mut NetworkObservation, index: usize, code: &str) {
+    let gateway = &mut network
+        .operators
+        .as_mut()
+        .unwrap()
+        .values_mut()
+        .nth(index)
+        .unwrap()[0];
+    gateway.add_listed_problem(Severity::Warning, code, "of", [ChainId::Root].into_iter());
+}
+
+fn stop_all_nodes(network: &mut NetworkObservation) {
+    stall_chain(network, ChainId::Root);
+    (network.committees.values_mut())
+        .for_each(|committee| *committee = assess_kinds("xxxxxxxxxx", Some(OLD)));
+    (network.gateway_progress.values_mut()).for_each(|has_progress| *has_progress = false);
+}
+
+/// The observer is the gateway of operator 4.
+#[test]
+fn a_gateway_says_only_what_it_knows_and_blames_no_network_for_its_own_faults() {
+    let rows: &[(fn(&mut NetworkObservation), _, _)] = &[
+        (|_| {}, Ok, "Payments work"),
+        (
+            |network| network.operators = None,
+            Unknown,
+            "You can pay, and it is not known yet whether phones see new payments",
+        ),
+        (
+            |network| {
+                stop_operators(network, 2);
+                add_operator_problem(network, 4, "too_few_peers");
+            },
+            Warning,
+            "Payments work",
+        ),
+        (
+            |network| {
+                stop_operators(network, 2);
+                (3..5).for_each(|index| add_operator_problem(network, index, "too_few_peers"));
+            },
+            Critical,
+            "You can pay, but phones cannot see new payments",
+        ),
+        (
+            |network| stop_operators(network, 4),
+            Critical,
+            "You can pay, but phones cannot see new payments",
+        ),
+        (
+            |network| get_ledger(network).root_tip = OLD,
+            Unknown,
+            "It is not known whether payments work, because this gateway is behind",
+        ),
+        (
+            |network| {
+                stop_all_nodes(network);
+                (0..5).for_each(|index| add_operator_problem(network, index, "stalled"));
+            },
+            Critical,
+            "Nobody can pay",
+        ),
+        (
+            |network| {
+                stop_all_nodes(network);
+                add_operator_problem(network, 4, "stalled");
+            },
+            Unknown,
+            "It is not known whether payments work, because no node answers",
+        ),
+    ];
+    for (edit, level, text) in rows {
+        let mut network = NetworkObservation {
+            observer: Observer::Gateway {
+                operator: Some("operator-4".into()),
+            },
+            has_asked_all_gateways: false,
+            ..observe_network()
+        };
+        edit(&mut network);
+        let summary = summarize_observation(&network);
+        assert_eq!((summary.level, &*summary.text), (*level, *text));
+    }
 }

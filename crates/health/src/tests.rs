@@ -463,6 +463,8 @@ fn assesses_a_network() {
             mint_lag_ms: 1000,
         };
         let mut observation = NetworkObservation {
+            observer: Observer::Client,
+            shards_without_fences: Default::default(),
             time: TIME,
             ledger: Some(LedgerObservation {
                 root_tip: CURRENT,

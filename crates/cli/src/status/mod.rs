@@ -1,5 +1,6 @@
 //! `shardnote status`: the certified progress of every chain, and the health of the servers.
 
+mod fences;
 mod text;
 
 use std::{collections::BTreeMap, path::PathBuf, time::Duration};
@@ -21,7 +22,7 @@ use shardnote_command::{
 };
 use shardnote_health::{
     AuditHealth, CommitteeHealth, Health, LedgerObservation, MemberHealth, NetworkObservation,
-    NodeHealth, ObservationTime, Problem, ProgressWatch, StopCheck, Summary, Tip,
+    NodeHealth, ObservationTime, Observer, Problem, ProgressWatch, StopCheck, Summary, Tip,
     add_audit_problems, assess_committee, assess_network, summarize_network,
 };
 use shardnote_protocol::{
@@ -221,7 +222,18 @@ impl StatusCommand {
         let report_time = get_time(network);
         let evidence_ages =
             (advancing_tips.into_values()).map(|tip| report_time.compute_age_ms(tip));
+        let advancing_shards = (network.genesis.list_shards())
+            .filter(|&shard| gateway_progress.get(&ChainId::Shard(shard)) == Some(&true));
+        let urls = answered.clone().map(|row| &row.url);
         let observation = NetworkObservation {
+            observer: Observer::Client,
+            shards_without_fences: fences::list_shards_without_fences(
+                network,
+                options,
+                urls,
+                advancing_shards,
+            )
+            .await,
             time,
             ledger,
             committees,

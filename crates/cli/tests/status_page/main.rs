@@ -103,6 +103,7 @@ fn status_page_follows_payments_and_faults() {
     wait_for("#operators.ok", "^5 of 5$");
     wait_for("#supply", "^conserved$");
     wait_for("#latency", "^no data$");
+    wait_for("#latency-detail", "^no payment between shards settled");
     let list_children = |chain| {
         browser.evaluate_expression(&format!("[...document.querySelectorAll('#{chain} + .children > div > .chain')].map((card) => card.id)"))
     };

@@ -88,7 +88,7 @@ impl RecentActivity {
             })
     }
 
-    /// Returns the period before `now_ms` that the window covers. It is shorter after a start.
+    /// Returns the period before `now_ms` that the window of any shard covers. It is shorter after a start.
     pub fn measure_window_ms(&self, now_ms: u64) -> u64 {
         let measure_chain =
             |records: &VecDeque<WindowRecord>| match records[0].previous_minted_epoch {
@@ -98,7 +98,7 @@ impl RecentActivity {
         let window_ms = self
             .list_shard_records()
             .map(|(_, records)| measure_chain(records))
-            .min();
+            .max();
         window_ms.unwrap_or(0).min(WINDOW_EPOCHS * self.epoch_ms)
     }
 
@@ -159,5 +159,26 @@ impl RecentActivity {
             p50_ms: find_percentile(50)?,
             p99_ms: find_percentile(99)?,
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_added_shard_does_not_shorten_the_period_of_the_figures() {
+        let mut activity = RecentActivity::new(1000);
+        for (shard, timestamp_ms) in [(0, 10_000), (1, 46_000)] {
+            let block = BlockRecord {
+                height: 1,
+                timestamp_ms,
+                transaction_count: 0,
+                minted_epoch: 0,
+                decisions: Vec::new(),
+            };
+            activity.add_block(ChainId::Shard(ShardId(shard)), block);
+        }
+        assert_eq!(activity.measure_window_ms(50_000), 40_000);
     }
 }

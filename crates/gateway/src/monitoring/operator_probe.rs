@@ -45,6 +45,10 @@ impl OperatorProbes {
         }
     }
 
+    pub fn own_name(&self) -> Option<&String> {
+        self.own_name.as_ref()
+    }
+
     /// Returns for each other operator whether it is reachable, or has not failed yet.
     pub fn get_peer_reachability(&self) -> BTreeMap<String, bool> {
         (self.answers.iter())

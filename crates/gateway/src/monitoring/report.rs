@@ -7,7 +7,8 @@ use serde::Serialize;
 use shardnote_api::health::HealthSource;
 use shardnote_health::{
     ChainCondition, CommitteeHealth, Health, LedgerObservation, NetworkObservation, NodeState,
-    Problem, Summary, assess_committee, assess_network, summarize_chain, summarize_network,
+    Observer, Problem, Summary, assess_committee, assess_network, summarize_chain,
+    summarize_network,
 };
 use shardnote_protocol::amount::Amount;
 use shardnote_protocol::chain::{ChainId, NetworkId};
@@ -138,6 +139,10 @@ impl StatusReport {
             gateways.push(("this gateway".into(), gateway.clone()));
         }
         let observation = NetworkObservation {
+            observer: Observer::Gateway {
+                operator: monitor.operators.own_name().cloned(),
+            },
+            shards_without_fences: Default::default(),
             time,
             ledger,
             committees,

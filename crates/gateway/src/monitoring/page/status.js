@@ -87,7 +87,8 @@ function renderOperators({ operators, problems }) {
   const failedNames = operators.filter((operator) => !operator.is_serving).map((operator) => operator.name);
   const shortage = problems.find((problem) => problem.code === "too_few_operators");
   const level = shortage?.severity ?? (failedNames.length > 0 ? "warning" : "ok");
-  const failures = failedNames.length > 0 ? `\nnot serving: ${failedNames.join(", ")}` : "";
+  const failureLabel = problems.some((problem) => problem.code === "operators_unreachable") ? "not reached from here" : "not serving";
+  const failures = failedNames.length > 0 ? `\n${failureLabel}: ${failedNames.join(", ")}` : "";
   setFigure("operators", `${operators.length - failedNames.length} of ${operators.length}`, `serve phones, which need 4${failures}`, level);
 }
 
@@ -96,12 +97,12 @@ function renderLatency({ chains, problems, settlement_latency: latency }, period
   const pause = problems.find((problem) => ["settlement_paused", "chain_stalled"].includes(problem.code));
   if (pause) {
     const settlingShards = chains.filter((chain) => chain.is_settling);
-    const detail = latency ? `p99 ${formatSeconds(latency.p99_ms)} of those that settled, ${period}` : `none settled in the ${period}`;
+    const detail = latency ? `p99 ${formatSeconds(latency.p99_ms)} of those that settled between shards, ${period}` : `none settled between shards in the ${period}`;
     setFigure("latency", settlingShards.length > 1 ? "partly paused" : "paused", detail, "critical");
   } else if (latency) {
     setFigure("latency", formatSeconds(latency.p99_ms), `p99, ${period}\nmedian ${formatSeconds(latency.p50_ms)}\nfrom burn to mint`);
   } else {
-    setFigure("latency", "no data", `no batch was minted in the ${period}`);
+    setFigure("latency", "no data", `no payment between shards settled in the ${period}`);
   }
 }
 
