@@ -17,7 +17,7 @@ use crate::{
     credit::Credit,
     head::{Head, HeadMemo, NullifierPrefix, derive_head_diversifier, get_nullifier_prefix},
     hit::{BatchLocation, Hit},
-    keys::KeyId,
+    keys::{KeyId, Series},
     payers::apply_name_records,
     state::{LightState, record_hit},
 };
@@ -31,6 +31,9 @@ pub(crate) fn apply_hits(store: &Store, hits: &[Hit]) -> Result<()> {
         }
         if hit.tag.key == KeyId::RETIREMENT {
             store.mark_retired()?;
+        }
+        if let Series::Return { tag_key } = hit.tag.key.series {
+            store.record_refund_notice(tag_key.0)?;
         }
         let Some(opened) = scanner.open_as_payee(&hit.output) else {
             continue;

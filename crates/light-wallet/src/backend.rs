@@ -335,6 +335,14 @@ impl Backend for LightBackend {
         })
     }
 
+    fn sync_again_from(&self, time_ms: u64) -> BoxFuture<'_, Result<SyncState>> {
+        Box::pin(async move {
+            let (context, question) = (self.context(), self.context().begin_question());
+            (context.sync_with_fence(self.synchronizer.sync_again_from(time_ms))).await?;
+            context.read_sync_state_for(question).await
+        })
+    }
+
     fn sync_closed_days(&self) -> BoxFuture<'_, Result<SyncState>> {
         Box::pin(async {
             self.synchronizer.sync_closed_days().await?;

@@ -32,7 +32,7 @@ pub(crate) struct TagSearch {
     pub undecided_tags: BTreeSet<TagId>,
     /// Set in a till.
     pub sale_hours: Option<SaleHours>,
-    /// The tag key of each return address, with the days on which a refund can use it.
+    /// The tag key of each return address, or of a till's refund notice, with the days on which a refund can use it.
     pub return_days: BTreeMap<TagKey, RangeInclusive<u64>>,
 }
 

@@ -172,6 +172,8 @@ pub(crate) fn read_search(store: &Store, first_day: u64) -> Result<TagSearch> {
         undecided_tags: undecided_tags.into_iter().collect(),
     };
     search.add_purchases(store.list_returnable_purchases(first_day)?);
+    let notice_keys = store.list_queried_notice_keys()?.into_iter();
+    (search.return_days).extend(notice_keys.map(|tag_key| (tag_key, 0..=u64::MAX)));
     Ok(search)
 }
 

@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 
 use shardnote_api::ApiError;
 use shardnote_pir::{Cursor, Manifest, Scope};
-use shardnote_protocol::request::TAG_PERIOD_MS;
+use shardnote_protocol::{header::Header, request::TAG_PERIOD_MS};
 use shardnote_wallet_core::{
     backend::SyncProgress,
     error::{GatewayFault, Result, WalletError},
@@ -58,6 +58,14 @@ impl Synchronizer {
         self.read_to_checkpoint().await
     }
 
+    /// Runs a complete sync that starts before the ledger time `time_ms`, whatever has been read.
+    pub async fn sync_again_from(&self, time_ms: u64) -> Result<()> {
+        let (position, _) = self.read_position().await?;
+        let header = self.find_header_before(time_ms).await?;
+        let read_block = SyncedBlock::from_header(header.as_ref());
+        (self.read_from(position.move_after(header.as_ref()), read_block)).await
+    }
+
     /// Reads the days that have ended. It reads no tail, so it never fails a transaction. A device
     /// that scans has no closed days, and syncs completely.
     pub async fn sync_closed_days(&self) -> Result<()> {
@@ -93,8 +101,13 @@ impl Synchronizer {
     }
 
     async fn read_to_checkpoint(&self) -> Result<()> {
-        let pool = &self.pool;
         let (position, read_block) = self.read_position().await?;
+        self.read_from(position, read_block).await
+    }
+
+    /// Reads the minted batches from `position`, and the tail after `read_block`.
+    async fn read_from(&self, position: ReadPosition, read_block: SyncedBlock) -> Result<()> {
+        let pool = &self.pool;
         let mut cursor = match position {
             ReadPosition::Tables(cursor) => cursor,
             ReadPosition::Scan(start) => {
@@ -182,18 +195,23 @@ impl Synchronizer {
         let Some(day) = position.get_unlocated_day() else {
             return Ok((position, read_block));
         };
-        let (time_ms, mut header) = (day.saturating_mul(TAG_PERIOD_MS), None);
-        if time_ms > context.genesis().timestamp_ms
-            && let Some(tip) = self.pool.fetch_checkpoint(None).await?.cursor.header
-        {
-            let search =
-                find_last_header_before(&context.gateways, context.committees(), &tip, time_ms);
-            header = search.await?;
-        }
+        let header = (self.find_header_before(day.saturating_mul(TAG_PERIOD_MS))).await?;
         let position = position.move_after(header.as_ref());
         let write = move |store: &Store| LightState::write_position(store, position);
         context.write_store(write).await?;
         Ok((position, read_block))
+    }
+
+    /// Returns the home shard's last header before the ledger time `time_ms`, or `None` for the genesis.
+    async fn find_header_before(&self, time_ms: u64) -> Result<Option<Header>> {
+        let context = &self.pool.context;
+        if time_ms > context.genesis().timestamp_ms
+            && let Some(tip) = self.pool.fetch_checkpoint(None).await?.cursor.header
+        {
+            return find_last_header_before(&context.gateways, context.committees(), &tip, time_ms)
+                .await;
+        }
+        Ok(None)
     }
 
     /// Returns false, with the sync incomplete, once it has downloaded more than `max_byte_count`.

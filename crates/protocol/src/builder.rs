@@ -70,7 +70,7 @@ pub struct TransactionPlan {
     pub outputs: Vec<PlannedOutput>,
     /// Receives whatever the outputs, the clear leg and the fee leave.
     pub change_address: Address,
-    /// Signs the tag of the change output. `None` selects a fresh random key.
+    /// Signs the tag of the change output. `None` selects a fresh random key, and omits a change of 0.
     pub change_tag: Option<TagSigningKey>,
     pub clear_leg: Option<ClearLeg>,
 }
@@ -171,7 +171,7 @@ impl TransactionPlan {
         rng: &mut impl CryptoRng,
     ) -> Result<ArrangedTransaction, BuildError> {
         let change = self.compute_change(genesis)?;
-        if change > 0 {
+        if change > 0 || self.change_tag.is_some() {
             self.outputs.push(PlannedOutput {
                 tag: self.change_tag.take(),
                 ..PlannedOutput::new(self.change_address.clone(), change, OutputRole::Change)

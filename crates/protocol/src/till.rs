@@ -1,5 +1,7 @@
 //! The key of a till, which issues a shop's invoices and reads only their payments.
 
+use std::io;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use zeroize::{Zeroize, ZeroizeOnDrop};
 
@@ -24,7 +26,7 @@ pub struct TillSecret {
 }
 
 /// Rule TILL-1: everything that a till knows of its shop.
-#[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, PartialEq, Eq)]
 pub struct TillKey {
     pub shard: ShardId,
     pub secret: TillSecret,
@@ -33,11 +35,60 @@ pub struct TillKey {
     /// The shop publishes it to retire the till.
     pub retirement_nullifier: Nullifier,
     /// `None` if the till's invoices have no tag key, so that only a scan finds their payments.
-    #[borsh(
-        serialize_with = "serialize_trailing",
-        deserialize_with = "deserialize_trailing"
-    )]
     pub tag_scheme: Option<TagScheme>,
+    /// `None` in a key of release 0.4.0 or earlier.
+    pub addition: Option<TillAddition>,
+}
+
+/// Rule TILL-4: the block that has added a till, and the lock that it spends.
+#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct TillAddition {
+    pub height: u64,
+    pub nullifier: Nullifier,
+}
+
+/// The optional end of a key's encoding.
+#[derive(BorshSerialize, BorshDeserialize)]
+enum KeySuffix {
+    HourlySeries,
+    Addition(Option<TagScheme>, TillAddition),
+}
+
+impl BorshSerialize for TillKey {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let suffix = match (self.addition, self.tag_scheme) {
+            (Some(addition), tag_scheme) => Some(KeySuffix::Addition(tag_scheme, addition)),
+            (None, tag_scheme) => tag_scheme.map(|TagScheme::HourlySeries| KeySuffix::HourlySeries),
+        };
+        (
+            self.shard,
+            &self.secret,
+            self.start_timestamp_ms,
+            self.retirement_nullifier,
+        )
+            .serialize(writer)?;
+        serialize_trailing(&suffix, writer)
+    }
+}
+
+impl BorshDeserialize for TillKey {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (shard, secret, start_timestamp_ms, retirement_nullifier) =
+            BorshDeserialize::deserialize_reader(reader)?;
+        let (tag_scheme, addition) = match deserialize_trailing(reader)? {
+            None => (None, None),
+            Some(KeySuffix::HourlySeries) => (Some(TagScheme::HourlySeries), None),
+            Some(KeySuffix::Addition(tag_scheme, addition)) => (tag_scheme, Some(addition)),
+        };
+        Ok(Self {
+            shard,
+            secret,
+            start_timestamp_ms,
+            retirement_nullifier,
+            tag_scheme,
+            addition,
+        })
+    }
 }
 
 /// How a till derives the tag keys of its invoices.
@@ -96,6 +147,14 @@ impl TillSecret {
         TagKey(*derive_secret(
             "shardnote 4 till retirement tag key",
             &[&self.seed],
+        ))
+    }
+
+    /// Rule TILL-8: returns the tag key of the output that shows the till a refund of the sale with `receipt`.
+    pub fn derive_refund_tag_key(&self, receipt: &[u8]) -> TagKey {
+        TagKey(*derive_secret(
+            "shardnote 5 till refund tag key",
+            &[&self.seed, receipt],
         ))
     }
 

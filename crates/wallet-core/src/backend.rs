@@ -47,6 +47,12 @@ pub trait Backend: MaybeSendSync {
         self.sync_before_spend()
     }
 
+    /// Like [`Self::sync`], but searches everything from the ledger time `time_ms` again, for tags that
+    /// earlier syncs have not looked up.
+    fn sync_again_from(&self, _time_ms: u64) -> BoxFuture<'_, Result<SyncState>> {
+        self.sync()
+    }
+
     /// Reads the days that have ended, or more. It is a light wallet's daily background sync.
     fn sync_closed_days(&self) -> BoxFuture<'_, Result<SyncState>> {
         self.sync()

@@ -152,7 +152,7 @@ impl Context {
         self.executor.run_blocking(work).await
     }
 
-    fn run_blocking_transaction<T>(
+    pub(crate) fn run_blocking_transaction<T>(
         &self,
         access: Access,
         run: impl FnOnce(&Store) -> Result<T>,

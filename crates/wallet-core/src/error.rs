@@ -169,6 +169,10 @@ pub enum WalletError {
     Database(HostError),
     #[error("another process keeps the wallet database locked; it may be paused")]
     DatabaseLocked,
+    #[error(
+        "the wallet must be converted to this release, but another process has it open; stop that process first, such as `serve` of the earlier release"
+    )]
+    MigrationBlocked,
     #[error("the wallet database has schema_version={schema_version}; expected {expected_version}")]
     UnsupportedSchema {
         schema_version: u32,
@@ -408,6 +412,10 @@ pub enum WalletError {
     RequestAlreadyPaid,
     #[error("the shop has retired this till, so it issues no more invoices")]
     TillRetired,
+    #[error(
+        "a recovery of the network has undone the addition of this till, so its shop would not find its sales; add the till again in the shop's wallet"
+    )]
+    TillUndone,
     #[error("the wallet has no till with this name")]
     UnknownTill,
     #[error("the payment has part_count={part_count} matching parts, and a disclosure proves one")]

@@ -1,9 +1,9 @@
 //! Creates and unlocks the database of a wallet.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use shardnote_protocol::{
-    chain::ShardId,
+    chain::{ChainId, ShardId},
     committee_tracker::CommitteeTracker,
     compact::Checkpoint,
     header::Header,
@@ -11,7 +11,7 @@ use shardnote_protocol::{
     network::Network,
     request::{TAG_PERIOD_MS, get_tag_period},
     spend_context::{LeafCounts, SpendContextError, SpendContextRequest},
-    till::TillKey,
+    till::{TillAddition, TillKey},
     witness::TreeKind,
 };
 use zeroize::Zeroizing;
@@ -19,13 +19,13 @@ use zeroize::Zeroizing;
 use crate::{
     account::{Account, check_shard},
     context::Context,
-    error::{Result, WalletError},
-    gateways::{Gateways, fail_over},
+    error::{GatewayFault, Result, WalletError},
+    gateways::{Gateway, Gateways, fail_over},
     headers::find_last_header_before,
     keystore::{EncryptedSecret, KeyDerivation, Secret, ViewOnlyKey},
     platform::Platform,
     shard_choice::fetch_network_status,
-    storage::Storage,
+    storage::{Access, Storage},
     store::{Cursor, Identity, Store, create_database, open_database},
 };
 
@@ -152,6 +152,9 @@ impl WalletDefinition {
             KeySource::ViewOnly(key) => (Secret::ViewOnly(key), None, None),
             KeySource::Till(key) => {
                 let cursor = finder.fetch_cursor_before(key.start_timestamp_ms).await?;
+                if let Some(addition) = key.addition {
+                    finder.check_till_addition(addition).await?;
+                }
                 (Secret::Till(key), None, cursor)
             }
         };
@@ -195,6 +198,43 @@ impl StartFinder {
             Ok(checkpoint)
         })
         .await
+    }
+
+    /// Rule TILL-4: fails if a recovery has undone `addition`. The request for its block shows a gateway
+    /// which transaction has added the till, so it is sent only on a shard with a recovery record.
+    async fn check_till_addition(&self, addition: TillAddition) -> Result<()> {
+        let (tip, chain) = (
+            self.fetch_checkpoint().await?.proof.header,
+            ChainId::Shard(self.shard),
+        );
+        if !self.committees.has_record(chain) {
+            return Ok(());
+        }
+        let TillAddition { height, nullifier } = addition;
+        let has_addition = |gateway: Arc<Gateway>| async move {
+            let call = || {
+                gateway
+                    .client
+                    .get_compact_blocks(self.shard, height, Duration::ZERO)
+            };
+            let segment =
+                (gateway.retry_while_overloaded(call).await?).ok_or(GatewayFault::Withheld {
+                    kind: "block",
+                    height,
+                })?;
+            let blocks = segment
+                .verify(&self.committees, chain, height)?
+                .into_inner()
+                .blocks;
+            let mut transactions = blocks.iter().take(1).flat_map(|block| &block.transactions);
+            Ok(transactions.any(|effects| effects.nullifiers.contains(&nullifier)))
+        };
+        match height <= tip.height
+            && fail_over(self.gateways.list_by_preference(), has_addition).await?
+        {
+            true => Ok(()),
+            false => Err(WalletError::TillUndone),
+        }
     }
 
     /// Returns the cursor of a block before the ledger time `time_ms`, or `None` if the shard has none.
@@ -312,6 +352,10 @@ impl UnlockedWallet {
             executor: platform.executor,
             storage,
         };
+        if context.run_blocking_transaction(Access::Read, |store| store.lacks_derived_rows())? {
+            context
+                .run_blocking_transaction(Access::Write, |store| store.rebuild_derived_rows())?;
+        }
         Ok(Self {
             context,
             network,

@@ -7,19 +7,19 @@ use shardnote_protocol::{
     builder::PlannedOutput,
     encryption::OutputRole,
     text::Memo,
-    till::{TagScheme, TillKey, TillSecret},
+    till::{TagScheme, TillAddition, TillKey, TillSecret},
 };
 
 use crate::{
     error::{Result, WalletError},
     plan::{Job, Operation, PaymentRequest, Step, plan_request},
-    scan::{TillLock, derive_name_diversifier, plan_till_change},
+    scan::{TillLock, derive_addition_nullifier, derive_name_diversifier, plan_till_change},
     spend::{ConflictCounter, Payer, PaymentOptions, wait_until_saved},
     store::Till,
 };
 
 /// An exact start would show the till and its gateway which block has the shop's transaction.
-const START_PRECISION_MS: u64 = 60 * 60 * 1000;
+pub(crate) const START_PRECISION_MS: u64 = 60 * 60 * 1000;
 
 /// A till as of the last sync. The fields are the keys of its JSON form.
 #[derive(Clone, PartialEq, Eq, Serialize)]
@@ -103,6 +103,10 @@ impl Tills<'_> {
             start_timestamp_ms: added_ms - added_ms % START_PRECISION_MS,
             retirement_nullifier: till.retirement_nullifier,
             tag_scheme: till.tag_scheme(),
+            addition: Some(TillAddition {
+                height: till.added_height,
+                nullifier: derive_addition_nullifier(account, till.index),
+            }),
         };
         Ok(((&till).into(), key))
     }

@@ -20,7 +20,7 @@ use rusqlite::{Connection, OpenFlags};
 use shardnote_wallet_core::{
     error::{Result, WalletError},
     storage::{Access, Lease, LeaseName, SqlTransaction, Storage},
-    store::has_wallet,
+    store::{has_wallet, migrate_schema, needs_migration},
 };
 use shardnote_wallet_sqlite::{begin_transaction, convert_error};
 use tempfile::NamedTempFile;
@@ -36,9 +36,12 @@ const LOG_FILE_NAME: &str = "wallet.sqlite-wal";
 const BACKUP_COUNTER_INCREMENT: i32 = 1 << 27;
 const LOCK_DIRECTORY_NAME: &str = "locks";
 const PAYROLL_LOCK_FILE_NAME: &str = "payroll.lock";
+const MIGRATION_LOCK_FILE_NAME: &str = "migration.lock";
 const WAL_PRAGMA: &str = "PRAGMA journal_mode = WAL;";
 /// How long a write waits for another process's write.
 const BUSY_TIMEOUT: Duration = Duration::from_secs(60);
+/// How long a migration waits for other processes to close the database.
+const MIGRATION_TIMEOUT: Duration = Duration::from_secs(3);
 /// How long a checkpoint waits for other processes' reads. The wallet's own reads are shorter.
 const CHECKPOINT_TIMEOUT: Duration = Duration::from_millis(500);
 const CHECKPOINT_RETRY_INTERVAL: Duration = Duration::from_millis(5);
@@ -93,6 +96,41 @@ impl DirectoryStorage {
         Err(WalletError::NotFound {
             directory: directory.into(),
         })
+    }
+
+    /// Like [`Self::open`], and migrates the schema. It fails if another process has the database open,
+    /// because an earlier release would go on writing the old schema.
+    pub fn open_migrated(directory: &Path) -> Result<Self> {
+        let storage = Self::open(directory)?;
+        if !needs_migration(&storage)? {
+            return Ok(storage);
+        }
+        // The processes of this release wait for each other without a connection.
+        drop(storage);
+        let path = directory.join(MIGRATION_LOCK_FILE_NAME);
+        let _lock = Flock::lock(open_private_file(&path)?, FlockArg::LockExclusive)
+            .map_err(|(_, errno)| WalletError::from_path(&path)(errno.into()))?;
+        let storage = Self::open(directory)?;
+        if needs_migration(&storage)? {
+            storage.migrate_exclusively()?;
+        }
+        drop(storage);
+        Self::open(directory)
+    }
+
+    /// The connection keeps its exclusive lock until it is closed.
+    fn migrate_exclusively(&self) -> Result<()> {
+        let connection = (self.connection.lock()).unwrap_or_else(PoisonError::into_inner);
+        (connection.busy_timeout(MIGRATION_TIMEOUT))
+            .and_then(|()| connection.execute_batch("PRAGMA locking_mode = EXCLUSIVE"))
+            .map_err(convert_error)?;
+        drop(connection);
+        let transaction = match self.begin_transaction(Access::Write) {
+            Err(WalletError::DatabaseLocked) => return Err(WalletError::MigrationBlocked),
+            transaction => transaction?,
+        };
+        migrate_schema(&*transaction)?;
+        transaction.commit()
     }
 
     /// Deletes the database in `directory`, which no process may have open.

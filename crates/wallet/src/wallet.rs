@@ -220,7 +220,7 @@ impl Wallet {
         let (directory, passphrase) = (directory.into(), Zeroizing::new(passphrase.to_owned()));
         EXECUTOR
             .run_blocking(move || {
-                let storage = Arc::new(DirectoryStorage::open(&directory)?);
+                let storage = Arc::new(DirectoryStorage::open_migrated(&directory)?);
                 let mut unlocked =
                     UnlockedWallet::open(storage, &passphrase, (&options).into(), |path| {
                         fs::read_to_string(OsStr::from_bytes(path)).ok()

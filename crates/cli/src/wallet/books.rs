@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use clap::Args;
-use jiff::{civil::Date, fmt::temporal::DateTimeParser, tz::TimeZone};
+use jiff::{civil::Date, tz::TimeZone};
 use serde_json::json;
 use shardnote_command::{files::write_secret, output::Report};
 use shardnote_protocol::{amount::Amount, text::Memo};
@@ -14,6 +14,7 @@ use shardnote_wallet::{
 
 use super::{
     account::sync_or_read_stored_state,
+    dates::{parse_date, parse_time_zone},
     results::{build_report, merge_json},
 };
 
@@ -23,10 +24,10 @@ const PAGE_SIZE: usize = 10_000;
 #[derive(Args)]
 pub(super) struct ScopeArguments {
     /// The first day, as YYYY-MM-DD [default: the wallet's first]
-    #[arg(long = "from", value_name = "DATE")]
+    #[arg(long = "from", value_name = "DATE", value_parser = parse_date)]
     first_date: Option<Date>,
     /// The last day, which is included [default: today]
-    #[arg(long = "to", value_name = "DATE")]
+    #[arg(long = "to", value_name = "DATE", value_parser = parse_date)]
     last_date: Option<Date>,
     /// The time zone of the days, such as Europe/Berlin or +08:00
     #[arg(long, value_name = "ZONE", default_value = "UTC", value_parser = parse_time_zone, allow_hyphen_values = true)]
@@ -37,14 +38,6 @@ pub(super) struct ScopeArguments {
     /// Write the rows to this CSV file instead of printing a table
     #[arg(long = "csv", value_name = "FILE")]
     csv_file: Option<PathBuf>,
-}
-
-/// Parses an offset, or a name of the system's time zone database.
-pub(super) fn parse_time_zone(text: &str) -> Result<TimeZone, jiff::Error> {
-    match text {
-        "UTC" => Ok(TimeZone::UTC),
-        _ => DateTimeParser::new().parse_time_zone(text),
-    }
 }
 
 fn format_sales(sales: &[SaleEntry], scope: &SalesScope) -> String {

@@ -5,6 +5,7 @@ mod books;
 mod claims;
 mod claims_file;
 pub(crate) mod confirmation;
+mod dates;
 mod disclosure;
 mod error_codes;
 mod income;

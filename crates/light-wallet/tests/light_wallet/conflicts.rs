@@ -7,9 +7,14 @@ use shardnote_light_wallet::ReadMethod;
 use shardnote_protocol::{
     chain::{ChainId, NetworkId},
     keys::WalletKind,
+    request::RequestKind::Invoice,
 };
 use shardnote_wallet_core::{
-    PaymentState, PaymentStatus::Settled, SyncState, WaitTarget, WalletError, platform::Connector,
+    PaymentState,
+    PaymentStatus::Settled,
+    SyncState, WaitTarget, WalletError,
+    platform::Connector,
+    store::{ShardStatuses, Store},
 };
 
 use crate::{
@@ -173,4 +178,48 @@ async fn conflicting_certificates_without_a_fence_stop_no_wallet() {
         assert!(!wallet.sync().await.unwrap().is_stale);
         assert_eq!(wallet.get_balance().await.unwrap().private.0, 90 - FEE);
     }
+}
+
+/// The abandoned root block is higher than the new ones, and the wallet has no abandoned block of its shard.
+#[tokio::test(start_paused = true)]
+async fn status_of_an_abandoned_root_block_refuses_no_payment() {
+    let world = World::start().await;
+    let device = world.create_funded_wallet_of(WalletKind::Scan, 100).await;
+    let status = {
+        let mut old_branch = world.lock_ledger().chains.clone();
+        (0..60).for_each(|_| old_branch.advance_epoch(&[ChainId::Shard(HOME_SHARD)]));
+        let mut ledger = world.lock_ledger().copy_chains();
+        ledger.chains = old_branch;
+        ledger
+            .build_status(ledger.get_height(ChainId::Root))
+            .unwrap()
+    };
+    let write = move |store: &Store| store.write_shard_statuses(&ShardStatuses::new(status));
+    device.context.write_store(write).await.unwrap();
+    world.lock_ledger().apply_root_record();
+    world.wait_for_epochs(12).await;
+    assert_eq!(device.pay_member("rent", REMOTE_SHARD, 10).await, Settled);
+}
+
+/// Every device looks up 32 invoices after the last paid one, and the payments before this one are undone.
+///
+/// Trigger: A restore or a recovery undoes the payments of over 32 invoices of a light wallet.
+/// Effect: The restored wallet misses a payment to a later one of them, until `recover` finds it.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the restored wallet lacks the payment")]
+async fn restored_light_wallet_finds_an_invoice_that_follows_undone_sales() {
+    let (old_branch, world) = (World::start().await, World::start().await);
+    let shop = old_branch.create_wallet().await;
+    for _ in 0..40 {
+        let invoice = shop.issue_request(Invoice).await;
+        old_branch.pay_request(&invoice, 1).await;
+    }
+    let invoice = shop.issue_request(Invoice).await;
+    world.pay_request(&invoice, 5).await;
+    let restored = world
+        .restore_mnemonic(shop.mnemonic.clone(), ReadMethod::Query)
+        .await;
+    restored.sync().await.unwrap();
+    let balance = restored.get_balance().await.unwrap().private.0;
+    assert_eq!(balance, 5, "the restored wallet lacks the payment");
 }

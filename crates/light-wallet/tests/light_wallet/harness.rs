@@ -443,6 +443,10 @@ impl World {
     }
 
     pub async fn prepare_wallet(self: &Arc<Self>, keys: KeySource) -> NewWallet {
+        self.try_prepare_wallet(keys).await.unwrap()
+    }
+
+    pub async fn try_prepare_wallet(self: &Arc<Self>, keys: KeySource) -> Result<NewWallet> {
         let definition = WalletDefinition {
             network_text: self.network.to_toml(),
             network_location: Vec::new(),
@@ -450,10 +454,7 @@ impl World {
             allow_benchmark_network: false,
             keys,
         };
-        definition
-            .prepare_wallet("", &self.create_platform())
-            .await
-            .unwrap()
+        definition.prepare_wallet("", &self.create_platform()).await
     }
 
     /// Returns a device that has only `mnemonic`, and has not synced.

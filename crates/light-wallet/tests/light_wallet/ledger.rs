@@ -217,6 +217,14 @@ impl Ledger {
         }
     }
 
+    /// Continues the root from its newest block with a recovery record, which seals no batch.
+    pub fn apply_root_record(&mut self) {
+        let signed = self.chains.create_record(ChainId::Root, 1);
+        self.chains.apply_record(&signed.record).unwrap();
+        let compact = self.build_epoch(self.get_height(ChainId::Root));
+        self.operators.append_epoch(compact.into());
+    }
+
     fn append_misdated_blocks(&mut self) {
         let now_ms = self.chains.now_ms;
         self.chains.now_ms = now_ms.saturating_add_signed(self.home_offset_ms);

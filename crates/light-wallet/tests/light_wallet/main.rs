@@ -1,6 +1,7 @@
 //! Real light wallets on a ledger in memory, in simulated time. Queries run the operators' real
 //! table code, and every transaction of a wallet is checked against the circuit's constraints.
 
+mod books;
 mod cancellations;
 mod claims;
 mod confirmations;

@@ -428,6 +428,7 @@ async fn verify_restore_height(
         start_timestamp_ms: first_day * TAG_PERIOD_MS,
         retirement_nullifier: Nullifier(1u64.into()),
         tag_scheme: None,
+        addition: None,
     };
     let mnemonic = KeySource::Mnemonic {
         mnemonic,

@@ -6,18 +6,21 @@ use shardnote_light_wallet::ReadMethod;
 use shardnote_protocol::{
     address::TextForm,
     amount::Amount,
+    chain::ChainId,
     keys::WalletKind,
     request::{PaymentUri, RequestKind},
     till::TillKey,
 };
-use shardnote_wallet_core::{Outcome, PaymentOptions, RequestTerms, SaleSelector, SalesScope};
+use shardnote_wallet_core::{
+    Outcome, PaymentOptions, RefundTerms, RequestTerms, SaleSelector, SalesScope, setup::KeySource,
+};
 
-use crate::harness::*;
+use crate::{harness::*, refunds};
 
 const PRICE: u64 = 5;
 const HOUR_MS: u64 = 3_600_000;
 
-async fn start_shop() -> (Arc<World>, Device, TillKey) {
+pub async fn start_shop() -> (Arc<World>, Device, TillKey) {
     let world = World::start().await;
     // The till's first hour then follows the genesis.
     world.skip_time(2 * HOUR_MS);
@@ -40,7 +43,7 @@ fn build_terms(id: &str, lifetime: Option<Duration>) -> RequestTerms {
     }
 }
 
-async fn issue_invoice(till: &Device, id: &str, lifetime: Option<Duration>) -> PaymentUri {
+pub async fn issue_invoice(till: &Device, id: &str, lifetime: Option<Duration>) -> PaymentUri {
     let entry = till
         .create_request(build_terms(id, lifetime))
         .await
@@ -230,4 +233,76 @@ async fn shop_sees_the_order_and_day_of_each_sale_and_no_forged_id() {
     };
     let refusal = till.create_request(printed_code).await.unwrap_err();
     assert_eq!(refusal.code(), "till_needs_scan");
+}
+
+async fn confirm_order(till: &Device, id: &str) -> Result<(), &'static str> {
+    let (sales, selector) = (till.sales(), SaleSelector::Order(id.parse().unwrap()));
+    let result = sales.confirm_sale(selector).await;
+    result.map(drop).map_err(|error| error.code())
+}
+
+/// Rule TILL-8. The till syncs past each refund before it confirms.
+#[tokio::test(start_paused = true)]
+async fn no_till_confirms_a_sale_that_its_shop_has_refunded() {
+    let (world, shop, tag_key) = start_shop().await;
+    let (name, options) = ("back".parse().unwrap(), PaymentOptions::default());
+    let tills = shop.tills();
+    let addition = tills.add_till_with_scheme(&name, None, &options).await;
+    let scan_key = addition.unwrap().1;
+    let customer = world.create_funded_wallet(200).await;
+    for (key, method, prefix) in [
+        (&tag_key, ReadMethod::Query, "query"),
+        (&tag_key, ReadMethod::Scan, "fallback"),
+        (&scan_key, ReadMethod::Query, "scan"),
+    ] {
+        let till = shop.import_till_key(key, method).await;
+        let [kept, old, other_payee, unsealed] =
+            ["kept", "old", "other", "unsealed"].map(|name| format!("{prefix}-{name}"));
+        let mut receipts = Vec::new();
+        for id in [&kept, &old, &other_payee, &unsealed] {
+            let invoice = issue_invoice(&till, id, None).await;
+            receipts.extend(refunds::pay_payee(&customer, invoice, PRICE, false).await);
+        }
+        let refund_sale = async |index: usize, amount, payee| {
+            let terms = RefundTerms {
+                payee,
+                ..refunds::build_terms(receipts[index], amount)
+            };
+            refunds::pay_refund(&shop, terms).await.unwrap();
+        };
+        refund_sale(1, 1, None).await;
+        refund_sale(1, 2, None).await;
+        world.skip_to_midnight(2, 3600);
+        world.wait_for_epochs(2).await;
+        refund_sale(2, PRICE, Some(world.create_payee(REMOTE_SHARD))).await;
+        world.cut_off_chains(&[ChainId::Root]);
+        refund_sale(3, PRICE, None).await;
+        till.sync().await.unwrap();
+        for id in [&old, &other_payee, &unsealed] {
+            assert_eq!(confirm_order(&till, id).await, Err("sale_returned"), "{id}");
+        }
+        assert_eq!(confirm_order(&till, &kept).await, Ok(()));
+        world.cut_off_chains(&[]);
+        world.wait_for_epochs(4).await;
+    }
+}
+
+/// Rule TILL-4.
+#[tokio::test(start_paused = true)]
+async fn key_of_a_till_that_a_recovery_has_undone_is_refused() {
+    let (world, shop, kept_key) = start_shop().await;
+    let old_branch = world.fork_ledger();
+    {
+        let chains = &mut world.lock_ledger().chains;
+        let signed = chains.create_record(ChainId::Shard(HOME_SHARD), 1);
+        chains.apply_record(&signed.record).unwrap();
+    }
+    let (name, options) = ("back".parse().unwrap(), PaymentOptions::default());
+    let old_shop = shop.copy_to(&old_branch);
+    let (_, undone_key) = old_shop.tills().add_till(&name, &options).await.unwrap();
+    world.wait_for_epochs(12).await;
+    let result = world.try_prepare_wallet(KeySource::Till(undone_key)).await;
+    assert_eq!(result.err().map(|error| error.code()), Some("till_undone"));
+    let till = shop.import_till_key(&kept_key, ReadMethod::Query).await;
+    issue_invoice(&till, "tea", None).await;
 }

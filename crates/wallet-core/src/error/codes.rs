@@ -84,7 +84,7 @@ define_error_codes! {
         "The claim code was redeemed into another wallet, or reclaimed.",
     Self::Corrupt { .. } => Internal "corrupt"
         "The database is damaged. Restore the wallet from its mnemonic.",
-    Self::Database(_) | Self::DatabaseLocked => Internal "database"
+    Self::Database(_) | Self::DatabaseLocked | Self::MigrationBlocked => Internal "database"
         "The database has failed, or another process keeps it locked.",
     Self::DiskFull => Internal "disk_full"
         "The disk of the wallet is full.",
@@ -226,6 +226,8 @@ define_error_codes! {
         "A till only issues invoices and reads their payments.",
     Self::TillRetired => Conflict "till_retired"
         "The shop has retired the till.",
+    Self::TillUndone => Conflict "till_undone"
+        "A recovery has undone the addition of the till. Add it again.",
     Self::TooFewOperators { .. } => InvalidInput "too_few_operators"
         "The network file lists too few gateway operators for a light wallet.",
     Self::TotalMismatch => InvalidInput "total_mismatch"

@@ -9,7 +9,7 @@ mod refund;
 mod scope;
 mod totals;
 
-use shardnote_protocol::text::PaymentId;
+use shardnote_protocol::{text::PaymentId, till::TillKey};
 
 pub use self::{
     entry::{RefundEntry, RefundStatus, SaleEntry},
@@ -20,11 +20,13 @@ pub use self::{
 };
 use crate::{
     error::{Result, WalletError},
+    fence::PassedFence,
     orders::list_order_sales,
     payment::Payment,
     receipt::ReceiptNumber,
     spend::{Payer, PaymentOptions},
     store::Store,
+    tills::START_PRECISION_MS,
 };
 
 /// Names one sale.
@@ -62,7 +64,12 @@ impl Sales<'_> {
     /// Syncs, and records that a cashier has accepted the sale. It fails the second time, so that one
     /// receipt buys once, and if the sale has or may have a refund.
     pub async fn confirm_sale(&self, selector: SaleSelector) -> Result<SaleEntry> {
-        let fence = self.0.sync_past_fence().await?;
+        let mut fence = self.0.sync_past_fence().await?;
+        if let Some(key) = &self.0.context.account.till_key
+            && key.tag_scheme.is_some()
+        {
+            fence = self.look_up_refund_notice(key, selector.clone()).await?;
+        }
         let confirm_sale = move |store: &Store| {
             let sale = selector.find_sale(store)?;
             store.confirm_sale(
@@ -72,6 +79,32 @@ impl Sales<'_> {
             SaleEntry::read(store, sale)
         };
         self.0.context.write_store(confirm_sale).await
+    }
+
+    /// Rule TILL-8: a till that reads by tags looks a notice up only for a confirmation, which keeps its
+    /// other syncs small.
+    async fn look_up_refund_notice(
+        &self,
+        key: &TillKey,
+        selector: SaleSelector,
+    ) -> Result<PassedFence> {
+        let (context, secret) = (&self.0.context, key.secret.clone());
+        let insert_key = move |store: &Store| {
+            let sale = selector.find_sale(store)?;
+            let receipt = sale.receipt().expect("a sale is settled and private");
+            store.insert_queried_notice_key(&secret, receipt)?;
+            Ok((receipt, store.read_save_time_ms(&sale)?))
+        };
+        let (receipt, save_time_ms) = context.write_store(insert_key).await?;
+        let start_ms = save_time_ms.unwrap_or(key.start_timestamp_ms);
+        let sync = self
+            .0
+            .backend
+            .sync_again_from(start_ms - start_ms % START_PRECISION_MS);
+        let sync = context.await_with_deadline(context.clock.monotonic_time(), sync);
+        let (fence, secret) = (context.pass_fence(sync).await?, key.secret.clone());
+        let delete_key = move |store: &Store| store.delete_queried_notice_key(&secret, receipt);
+        context.write_store(delete_key).await.map(|()| fence)
     }
 
     /// Returns the first `max_count` sales of `scope` that follow the sale `after`, by time.

@@ -17,7 +17,7 @@ use crate::{
 #[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, ToSchema)]
 pub struct Totals {
     pub sale_count: u64,
-    /// Incoming private payments, without refunds of the wallet's own purchases.
+    /// Incoming private payments, without refunds of the wallet's own purchases and money that a move has forwarded.
     pub sales: Amount,
     /// Null in a till, which sees no refund.
     pub return_count: Option<u64>,

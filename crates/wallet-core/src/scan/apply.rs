@@ -6,7 +6,7 @@ use shardnote_protocol::{
     encryption::SentNote,
     field::FieldElement,
     header::Header,
-    settlement::Leaf,
+    settlement::{BatchHeader, Leaf},
     till::{TillSecret, derive_owner_diversifier},
     transaction::Effects,
     tree::MerklePath,
@@ -103,12 +103,11 @@ impl BlockApplier<'_> {
                     batch.decision.accept_mask,
                 )?;
             }
-            let (notes, save_time_ms) = (batch.notes, batch.decision.batch.save_time_ms());
             self.receive_notes(
-                notes,
+                batch.notes,
                 leaf,
                 TreeKind::Receipt,
-                save_time_ms,
+                &batch.decision.batch,
                 &HashSet::new(),
             )?;
             (self.store).append_leaf(self.cursor, TreeKind::Receipt, batch.leaf_hash)?;
@@ -125,6 +124,7 @@ impl BlockApplier<'_> {
         } = scanned;
         let account = self.store.account;
         self.record_claim_spends(&block.transactions, &notes)?;
+        self.store.find_refund_notices(&block.transactions)?;
         let mut change_commitments = HashSet::new();
         let mut first_output_index = 0;
         for effects in &block.transactions {
@@ -166,14 +166,8 @@ impl BlockApplier<'_> {
             self.store.add_fee_income(self.header, fees)?;
         }
         if let Some(batch) = self.header.batch_header() {
-            let (leaf, save_time_ms) = (batch.local_leaf(), batch.save_time_ms());
-            self.receive_notes(
-                notes,
-                leaf,
-                TreeKind::Local,
-                save_time_ms,
-                &change_commitments,
-            )?;
+            let leaf = batch.local_leaf();
+            self.receive_notes(notes, leaf, TreeKind::Local, &batch, &change_commitments)?;
             (self.store).append_leaf(self.cursor, TreeKind::Local, leaf.compute_hash())?;
         }
         Ok(())
@@ -278,7 +272,7 @@ impl BlockApplier<'_> {
         notes: Vec<FoundNote>,
         leaf: Leaf,
         tree: TreeKind,
-        save_time_ms: u64,
+        batch: &BatchHeader,
         change_commitments: &HashSet<FieldElement>,
     ) -> Result<()> {
         let account = self.store.account;
@@ -308,9 +302,18 @@ impl BlockApplier<'_> {
                         secret.derive_address(account.shard, opened.diversifier),
                     ));
                 }
-                (self.store).record_sale(commitment, &opened, leaf.source_shard, save_time_ms)?;
-                self.store
-                    .insert_payment(&self.mark_saved(payment), None, None)?;
+                (self.store).record_sale(
+                    commitment,
+                    &opened,
+                    leaf.source_shard,
+                    batch.save_time_ms(),
+                )?;
+                // Every kind of wallet knows the date of the payer's block, and only a scan that of the mint.
+                let payment = Payment {
+                    timestamp_ms: batch.timestamp_ms,
+                    ..self.mark_saved(payment)
+                };
+                self.store.insert_payment(&payment, None, None)?;
             }
             // A till cannot tell when a note is spent, so it keeps none.
             if account.till_key.is_some() {

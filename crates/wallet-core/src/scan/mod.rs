@@ -21,7 +21,11 @@ use shardnote_protocol::{
 };
 use tokio::sync::Mutex;
 
-pub(crate) use self::{locks::TillLock, planner::plan_till_change, tills::derive_name_diversifier};
+pub(crate) use self::{
+    locks::TillLock,
+    planner::plan_till_change,
+    tills::{derive_addition_nullifier, derive_name_diversifier},
+};
 
 use self::{planner::Planner, submit::Submitter, sync::SyncTimes};
 use crate::{

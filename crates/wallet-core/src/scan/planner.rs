@@ -266,13 +266,14 @@ impl<'a> Planner<'a> {
             .iter()
             .map(|&nullifier| self.store.build_input(&self.cursor, nullifier))
             .chain(self.locks.iter().map(|lock| Ok(lock.input.clone())));
+        let anchor = (self.cursor.header.as_ref()).expect("`new` requires an anchor");
         let plan = TransactionPlan {
+            change_tag: self.store.select_refund_notice(&payment_id, anchor)?,
             anchor_opening: self.anchor_opening,
             payment_id,
             inputs: inputs.collect::<Result<_>>()?,
             outputs,
             change_address: self.store.account.derive_default_address(),
-            change_tag: None,
             clear_leg,
         };
         Ok(Plan::Private {

@@ -284,7 +284,7 @@ async fn run_round(
     }
     if let Some(statuses) = all_statuses
         .into_iter()
-        .max_by_key(|statuses| statuses.epoch)
+        .max_by_key(|statuses| statuses.view)
     {
         download.queue_input(ScanInput::Statuses(statuses)).await;
     }

@@ -30,8 +30,7 @@ pub(super) struct Scanners {
 
 impl TillTracker {
     pub fn new(account: &Account, tills: Vec<Till>) -> Self {
-        let next_addition =
-            Lock::derive_for_till(account, TillLock::Addition(tills.len() as u32)).nullifier;
+        let next_addition = derive_addition_nullifier(account, tills.len() as u32);
         Self {
             tills,
             next_addition,
@@ -62,8 +61,7 @@ impl TillTracker {
                         tag_scheme,
                     }),
                 };
-                self.next_addition =
-                    Lock::derive_for_till(account, TillLock::Addition(index + 1)).nullifier;
+                self.next_addition = derive_addition_nullifier(account, index + 1);
                 self.tills.push(till.clone());
                 changed_tills.push(till);
             }
@@ -81,6 +79,11 @@ impl TillTracker {
         }
         changed_tills
     }
+}
+
+/// Returns the nullifier of the transaction that adds the till with `till_index`.
+pub(crate) fn derive_addition_nullifier(account: &Account, till_index: u32) -> Nullifier {
+    Lock::derive_for_till(account, TillLock::Addition(till_index)).nullifier
 }
 
 /// Returns the diversifier of the shop's output that names a till with `tag_scheme`.

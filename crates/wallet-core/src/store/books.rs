@@ -3,24 +3,22 @@
 use std::ops::Range;
 
 use super::{
-    Store, Till,
+    Store,
+    predecessors::has_forwarding_label,
     sql::{FromSql, Row},
-    tills::read_tills,
 };
 use crate::{
+    account::Account,
     error::Result,
     payment::Payment,
     status::{Direction, PaymentKind},
-    storage::{SqlTransaction, SqlValue},
+    storage::SqlValue,
 };
-
-/// The number of entries that the migration holds in memory.
-const MIGRATION_PAGE_SIZE: u64 = 10_000;
 
 /// The column of a statement to which the amount of an entry belongs.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Category {
-    /// An incoming private payment that is no refund.
+    /// An incoming private payment that is neither a refund nor forwarded by a move.
     Sale = 0,
     /// A refund of a sale that has reached its payer or still can.
     Return = 1,
@@ -45,17 +43,14 @@ impl FromSql for Category {
     }
 }
 
-/// `returned_sale` is the sale that an outgoing `payment` refunds. `is_return` also covers an incoming refund.
-fn write_book_entry(
-    sql: &dyn SqlTransaction,
-    tills: &[Till],
-    (sequence, payment): (i64, &Payment),
-    is_return: bool,
-    returned_sale: Option<&Payment>,
-) -> Result<()> {
+fn select_category(account: &Account, payment: &Payment, is_return: bool) -> (Category, u64) {
     let leaves_wallet = payment.direction == Direction::Outgoing && payment.status.is_live();
-    let (category, amount) = match payment.direction {
-        Direction::Incoming if payment.kind == PaymentKind::Private && !is_return => {
+    match payment.direction {
+        Direction::Incoming
+            if payment.kind == PaymentKind::Private
+                && !is_return
+                && !has_forwarding_label(&payment.memo, account) =>
+        {
             (Category::Sale, payment.amount)
         }
         Direction::Incoming => (Category::OtherIncome, payment.amount),
@@ -64,39 +59,6 @@ fn write_book_entry(
             Category::Payment,
             if leaves_wallet { payment.amount } else { 0 },
         ),
-    };
-    let sale = returned_sale.or((category == Category::Sale).then_some(payment));
-    let till = (sale.and_then(Payment::address))
-        .and_then(|address| tills.iter().find(|till| till.owner == address.owner));
-    sql.execute_statement(
-        "REPLACE INTO book_entries VALUES (?1, ?2, ?3, ?4, ?5, ?6)",
-        &[
-            &sequence,
-            &payment.timestamp_ms,
-            &till.map(|till| till.index),
-            &(category as u8),
-            &amount,
-            &payment.fee,
-        ],
-    )
-}
-
-/// An earlier schema version has no book entries, and no refunds of sales.
-pub(super) fn fill_book_entries(sql: &dyn SqlTransaction) -> Result<()> {
-    let (tills, mut last_sequence) = (read_tills(sql)?, 0);
-    loop {
-        let page = sql.query_rows(
-            "SELECT sequence, payment FROM payments WHERE sequence > ?1 ORDER BY sequence LIMIT ?2",
-            &[&last_sequence, &MIGRATION_PAGE_SIZE],
-            |row| Ok((row.get::<i64>(0)?, row.get_blob::<Payment>(1)?)),
-        )?;
-        if page.is_empty() {
-            return Ok(());
-        }
-        for (sequence, payment) in page {
-            write_book_entry(sql, &tills, (sequence, &payment), false, None)?;
-            last_sequence = sequence;
-        }
     }
 }
 
@@ -112,13 +74,19 @@ impl Store<'_> {
             Some(receipt) if payment.direction == Direction::Outgoing => self.find_sale(receipt)?,
             _ => None,
         };
-        let (tills, is_return) = (self.list_tills()?, receipt.is_some());
-        write_book_entry(
-            self.sql,
-            &tills,
-            (sequence, payment),
-            is_return,
-            sale.as_ref(),
+        let (category, amount) = select_category(self.account, payment, receipt.is_some());
+        let sale = (sale.as_ref()).or((category == Category::Sale).then_some(payment));
+        let till = sale.map(|sale| self.find_till_of_sale(sale)).transpose()?;
+        self.sql.execute_statement(
+            "REPLACE INTO book_entries VALUES (?1, ?2, ?3, ?4, ?5, ?6)",
+            &[
+                &sequence,
+                &payment.timestamp_ms,
+                &till.flatten().map(|till| till.index),
+                &(category as u8),
+                &amount,
+                &payment.fee,
+            ],
         )
     }
 

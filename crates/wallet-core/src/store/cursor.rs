@@ -46,11 +46,17 @@ pub struct SyncedBlock {
 
 impl SyncedBlock {
     pub fn from_cursor(cursor: &Cursor) -> Self {
+        Self::from_header(cursor.header.as_ref())
+    }
+
+    /// `None` is the genesis.
+    pub fn from_header(header: Option<&Header>) -> Self {
         Self {
-            height: cursor.height(),
-            timestamp_ms: cursor.timestamp_ms(),
-            batch_count: cursor.local_frontier.leaf_count(),
-            ledger_time_ms: cursor.block_time().ledger_time_ms,
+            height: header.map_or(0, |header| header.height),
+            timestamp_ms: header.map_or(0, |header| header.context.timestamp_ms),
+            batch_count: (header.and_then(Header::shard_summary))
+                .map_or(0, |(_, summary)| summary.batch_count),
+            ledger_time_ms: header.and_then(Header::ledger_time_ms),
         }
     }
 
@@ -70,6 +76,13 @@ pub struct ShardStatuses {
     pub timestamp_ms: u64,
     pub(super) active_time_ms: u64,
     shards: Vec<ShardStatus>,
+    /// Orders root blocks. After a recovery a newer block can have a lower `epoch`, but no lower view.
+    /// `None` if release 0.4.0 or earlier has stored the statuses.
+    #[borsh(
+        serialize_with = "serialize_trailing",
+        deserialize_with = "deserialize_trailing"
+    )]
+    pub(crate) view: Option<u64>,
 }
 
 impl Cursor {
@@ -150,6 +163,7 @@ impl ShardStatuses {
             epoch: header.height,
             timestamp_ms: header.context.timestamp_ms,
             active_time_ms: header.seal().map_or(0, |seal| seal.active_time_ms),
+            view: Some(header.context.view),
             shards: status.shards,
         }
     }
@@ -253,7 +267,7 @@ impl Store<'_> {
 
     /// Keeps the stored statuses unless `statuses` are newer.
     pub fn write_shard_statuses(&self, statuses: &ShardStatuses) -> Result<()> {
-        if (self.read_shard_statuses()?).is_none_or(|stored| stored.epoch < statuses.epoch) {
+        if (self.read_shard_statuses()?).is_none_or(|stored| stored.view < statuses.view) {
             self.sql.execute_statement(
                 "UPDATE sync_state SET shard_statuses = ?1",
                 &[&Blob(statuses)],
@@ -274,6 +288,7 @@ mod tests {
             timestamp_ms: 1_000_000,
             active_time_ms: 60_000,
             shards: Vec::new(),
+            view: None,
         };
         assert_eq!(statuses.get_lag_ms(ShardId(2)), 60_000);
     }

@@ -138,17 +138,20 @@ impl Store<'_> {
     ///
     /// Release 0.3.0 stored no save time, and its payments keep their status.
     pub fn is_payment_late(&self, request: &PaymentUri, payment: &Payment) -> Result<bool> {
-        let (Some(last_ms), Some((commitment, _))) =
-            (self.get_last_save_time_ms(request), &payment.output)
-        else {
-            return Ok(false);
-        };
-        let save_time_ms = self.sql.query_first_row(
+        let times_ms = (
+            self.read_save_time_ms(payment)?,
+            self.get_last_save_time_ms(request),
+        );
+        Ok(matches!(times_ms, (Some(time_ms), Some(last_ms)) if time_ms > last_ms))
+    }
+
+    /// Returns what [`Self::write_save_time`] has recorded for the incoming `payment`.
+    pub(crate) fn read_save_time_ms(&self, payment: &Payment) -> Result<Option<u64>> {
+        self.sql.query_first_row(
             "SELECT save_time_ms FROM income_save_times WHERE commitment = ?1",
-            &[&Blob(commitment)],
-            |row| row.get::<u64>(0),
-        )?;
-        Ok(save_time_ms.is_some_and(|time_ms| time_ms > last_ms))
+            &[&payment.output.map(|(commitment, _)| Blob(commitment))],
+            |row| row.get(0),
+        )
     }
 
     /// Rules TAG-3 and ANCHOR-3: returns the last ledger time at which a block can save a payment

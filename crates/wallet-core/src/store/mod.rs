@@ -6,6 +6,7 @@ mod claims;
 mod configurations;
 mod cursor;
 mod deferred;
+mod derived_rows;
 mod employees;
 mod expiry;
 mod fees;
@@ -24,6 +25,7 @@ mod payroll_revisions;
 mod payroll_state;
 mod predecessors;
 mod purchases;
+mod refund_notices;
 mod refunds;
 mod requests;
 mod rescan;
@@ -64,7 +66,10 @@ pub use self::{
     purchases::Purchase,
     requests::Lifetime,
     reservations::{Reservation, ReservationTerms, Resource},
-    schema::{Identity, create_database, has_wallet, insert_wallet, migrate_schema, open_database},
+    schema::{
+        Identity, create_database, has_wallet, insert_wallet, migrate_schema, needs_migration,
+        open_database,
+    },
     successor::MoveState,
     tags::check_unexpired,
     tills::{Addition, Retirement, Till},

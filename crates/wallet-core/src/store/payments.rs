@@ -107,7 +107,7 @@ impl Store<'_> {
             ],
             |row| row.get(0),
         )?;
-        self.update_books(sequence.expect("an insertion returns its row"), payment)
+        self.insert_derived_rows(sequence.expect("an insertion returns its row"), payment)
     }
 
     pub fn list_payments(&self) -> Result<Vec<Payment>> {
@@ -294,7 +294,10 @@ impl Store<'_> {
 
     pub fn compute_balance(&self) -> Result<Balance> {
         self.check_restored()?;
-        let mut private = self.sql.query_total("SELECT SUM(value) FROM notes")?;
+        // Rule LIGHT-7: a recovered note enters the history, and other devices' balances, with its sweep.
+        let mut private = self.sql.query_total(
+            "SELECT SUM(value) FROM notes WHERE nullifier NOT IN (SELECT nullifier FROM light_untagged_notes)",
+        )?;
         let mut clear = self.read_cursor()?.clear_balance;
         let mut pending = 0;
         let unfinished = self.select_payments(

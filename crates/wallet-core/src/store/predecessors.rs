@@ -65,21 +65,43 @@ impl Predecessor {
     pub fn format_forwarding_memo(self, successor: &Account) -> Option<Memo> {
         let parts = [&successor.forwarding_key.as_ref()?[..], &self.tag];
         let mac = derive_secret::<8>("shardnote 5 forwarding memo", &parts);
-        let (tag, mac) = (hex::encode(self.tag), hex::encode(*mac));
-        let memo = format!("{FORWARDING_MEMO_PREFIX}{tag}{mac}");
-        Some(memo.parse().expect("45 bytes fit a memo"))
+        let memo = format_forwarding_label(self.tag, successor) + &hex::encode(*mac);
+        Some(memo.parse().expect("61 bytes fit a memo"))
     }
 
     fn from_forwarding_memo(memo: &Memo, successor: &Account) -> Option<Self> {
-        let digits = (memo.as_bytes()).strip_prefix(FORWARDING_MEMO_PREFIX.as_bytes())?;
-        let mut tag = PredecessorTag::default();
-        hex::decode_to_slice(digits.get(..2 * tag.len())?, &mut tag).ok()?;
         let predecessor = Self {
-            tag,
+            tag: parse_forwarding_tag(memo)?,
             is_inherited: false,
         };
         (predecessor.format_forwarding_memo(successor)? == *memo).then_some(predecessor)
     }
+}
+
+fn parse_forwarding_tag(memo: &Memo) -> Option<PredecessorTag> {
+    let digits = (memo.as_bytes()).strip_prefix(FORWARDING_MEMO_PREFIX.as_bytes())?;
+    let mut tag = PredecessorTag::default();
+    hex::decode_to_slice(digits.get(..2 * tag.len())?, &mut tag).ok()?;
+    Some(tag)
+}
+
+/// Returns the start of a forwarding memo, which a view-only copy can verify too.
+fn format_forwarding_label(tag: PredecessorTag, successor: &Account) -> String {
+    let parts = [&successor.viewing_key.outgoing_key[..], &tag];
+    let mac = derive_secret::<8>("shardnote 4 forwarding memo", &parts);
+    format!(
+        "{FORWARDING_MEMO_PREFIX}{}{}",
+        hex::encode(tag),
+        hex::encode(*mac)
+    )
+}
+
+/// Tells whether `memo` is that of forwarded money. A holder of the viewing key can write one, so this
+/// only labels a payment, and must not decide what the wallet may do.
+pub(super) fn has_forwarding_label(memo: &Memo, successor: &Account) -> bool {
+    parse_forwarding_tag(memo).is_some_and(|tag| {
+        (memo.as_bytes()).starts_with(format_forwarding_label(tag, successor).as_bytes())
+    })
 }
 
 impl Store<'_> {

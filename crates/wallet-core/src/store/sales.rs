@@ -59,7 +59,7 @@ impl Store<'_> {
 
     /// Fails if the sale with `receipt` has a refund, or is confirmed already.
     pub fn confirm_sale(&self, receipt: ReceiptNumber, _: &PassedFence) -> Result<()> {
-        if self.sum_sale_refunds(receipt)? > 0 {
+        if self.sum_sale_refunds(receipt)? > 0 || self.has_refund_notice(receipt)? {
             return Err(WalletError::SaleReturned);
         }
         if let Some(timestamp_ms) = self.read_confirmation_time(receipt)? {

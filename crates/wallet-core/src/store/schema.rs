@@ -7,7 +7,6 @@ use shardnote_protocol::{
 
 use super::{
     Cursor, Store,
-    books::fill_book_entries,
     configurations::{read_configurations, save_configurations},
     key_changes::{read_key_changes, write_key_changes},
     legacy_payrolls::fill_payroll_plans,
@@ -65,11 +64,10 @@ const MIGRATIONS: &[Migration] = &[
         sql.run_script(include_str!("schema_revisions.sql"))?;
         sql.run_script(include_str!("schema_employees.sql"))?;
         sql.run_script(include_str!("schema_payers.sql"))?;
-        sql.run_script(include_str!("schema_sales.sql"))?;
-        fill_book_entries(sql)?;
-        Ok(())
+        sql.run_script(include_str!("schema_sales.sql"))
     },
     |sql| {
+        sql.run_script(include_str!("schema_refund_notices.sql"))?;
         sql.run_script(include_str!("schema_undecided.sql"))?;
         Ok(())
     },
@@ -93,6 +91,12 @@ pub struct Identity {
 fn read_schema_version(sql: &dyn SqlTransaction) -> Result<u32> {
     let version = sql.query_first_row("PRAGMA user_version", &[], |row| row.get(0))?;
     Ok(version.unwrap_or(0))
+}
+
+/// Tells whether `storage` holds a wallet of an earlier schema version.
+pub fn needs_migration(storage: &dyn Storage) -> Result<bool> {
+    let schema_version = read_schema_version(&*storage.begin_transaction(Access::Read)?)?;
+    Ok((1..SCHEMA_VERSION).contains(&schema_version))
 }
 
 /// Applies the migrations that the database lacks, unless another process has.

@@ -10,7 +10,7 @@ use shardnote_protocol::{
 };
 
 use super::{Store, sql::Blob};
-use crate::{error::Result, storage::SqlTransaction};
+use crate::{error::Result, payment::Payment};
 
 /// What the ledger has established about one till. It holds no key.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -53,16 +53,17 @@ pub struct Retirement {
     pub scan_end_ms: u64,
 }
 
-pub(super) fn read_tills(sql: &dyn SqlTransaction) -> Result<Vec<Till>> {
-    sql.query_rows("SELECT till FROM tills ORDER BY till_index", &[], |row| {
-        row.get_blob(0)
-    })
-}
-
 impl Store<'_> {
     /// Returns the shop's tills by index.
     pub fn list_tills(&self) -> Result<Vec<Till>> {
-        read_tills(self.sql)
+        let sql = "SELECT till FROM tills ORDER BY till_index";
+        self.sql.query_rows(sql, &[], |row| row.get_blob(0))
+    }
+
+    /// Returns the shop's till whose address `sale` pays.
+    pub(crate) fn find_till_of_sale(&self, sale: &Payment) -> Result<Option<Till>> {
+        let owner = sale.address().map(|address| address.owner);
+        Ok((self.list_tills()?.into_iter()).find(|till| Some(till.owner) == owner))
     }
 
     pub fn write_till(&self, till: &Till) -> Result<()> {

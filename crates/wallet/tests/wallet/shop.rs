@@ -175,8 +175,12 @@ async fn assert_concurrent_payments_pay_once(build_invoices: fn(&Wallet) -> [Pay
     }
     let options = harness.stop_clock_until_submission();
     let results = join_all(requests.iter().map(|request| payer.pay(request, &options))).await;
-    let refusals = (results.iter())
-        .filter(|result| matches!(result, Err(WalletError::InvoiceAlreadyPaid { .. })));
+    let refusals = (results.iter()).filter(|result| {
+        matches!(
+            result,
+            Err(WalletError::InvoiceAlreadyPaid { .. } | WalletError::InvoiceInTransit { .. })
+        )
+    });
     assert_eq!(refusals.count(), 1, "{results:?}");
     assert_eq!(fetch_private_balance(&payer).await, 40 - 5 - FEE);
 }

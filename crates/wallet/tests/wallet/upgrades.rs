@@ -3,7 +3,7 @@
 use std::{process::Command, sync::Arc};
 
 use shardnote_wallet::{DirectoryStorage, SalesScope, Wallet, WalletOptions};
-use shardnote_wallet_core::{context::Context, setup::UnlockedWallet};
+use shardnote_wallet_core::{context::Context, setup::UnlockedWallet, store::needs_migration};
 use tempfile::TempDir;
 
 const ARCHIVE_PATH: &str = concat!(
@@ -12,7 +12,7 @@ const ARCHIVE_PATH: &str = concat!(
 );
 const PASSPHRASE: &str = "devnet";
 
-async fn open_employer() -> (TempDir, Wallet, Context) {
+fn extract_employer() -> TempDir {
     let root = tempfile::tempdir().unwrap();
     let status = Command::new("tar")
         .args([
@@ -25,6 +25,11 @@ async fn open_employer() -> (TempDir, Wallet, Context) {
         .current_dir(root.path())
         .status();
     assert!(status.unwrap().success(), "tar and xz must be installed");
+    root
+}
+
+async fn open_employer() -> (TempDir, Wallet, Context) {
+    let root = extract_employer();
     let (directory, options) = (root.path().join("employer"), WalletOptions::default());
     let storage = Arc::new(DirectoryStorage::open(&directory).unwrap());
     let unlocked = UnlockedWallet::open(storage, PASSPHRASE, (&options).into(), |_| None);
@@ -81,4 +86,22 @@ async fn statement_of_a_migrated_history_ends_with_the_balance() {
     let (statement, balance) = (statement.unwrap(), wallet.get_balance().await.unwrap());
     assert!(statement.totals.payments.0 > 0);
     assert_eq!(statement.closing_balance, Some(balance.private));
+}
+
+/// The connection stands for a running server of the earlier release.
+#[tokio::test]
+async fn wallet_that_another_process_has_open_is_not_converted() {
+    let root = extract_employer();
+    let directory = root.path().join("employer");
+    let open_wallet = || Wallet::open(&directory, PASSPHRASE, WalletOptions::default());
+    let old_server = DirectoryStorage::open(&directory).unwrap();
+    let error = open_wallet().await.unwrap_err();
+    assert!(error.to_string().contains("stop that process"), "{error}");
+    assert!(needs_migration(&old_server).unwrap());
+    drop(old_server);
+    let (first, second) = tokio::join!(open_wallet(), open_wallet());
+    assert_eq!(
+        first.unwrap().get_balance().await.unwrap().private,
+        second.unwrap().get_balance().await.unwrap().private
+    );
 }

@@ -9,7 +9,7 @@ use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::routes;
 
 use crate::wallet::{
-    books::parse_time_zone,
+    dates::{parse_date, parse_time_zone},
     serve::{
         coverage::Coverage,
         error::HttpError,
@@ -105,9 +105,12 @@ fn parse_parameter<T: FromStr<Err: std::fmt::Display>>(
 impl ScopeQuery {
     fn into_scope(self) -> Result<SalesScope, HttpError> {
         let time_zone = parse_time_zone(self.time_zone.as_deref().unwrap_or("UTC"));
+        let parse_day = |text: Option<String>, name| {
+            (text.as_deref().map(parse_date).transpose()).map_err(HttpError::from_field(name))
+        };
         Ok(SalesScope {
-            first_date: parse_parameter(self.from, "from")?,
-            last_date: parse_parameter(self.to, "to")?,
+            first_date: parse_day(self.from, "from")?,
+            last_date: parse_day(self.to, "to")?,
             time_zone: time_zone.map_err(HttpError::from_field("time_zone"))?,
             till: parse_parameter(self.till, "till")?,
         })

@@ -1,0 +1,132 @@
+//! Rule TILL-8: the tag by which a shop shows its till that it has refunded a sale.
+
+use shardnote_protocol::{
+    encoding::encode,
+    header::Header,
+    request::{TagKey, get_anchor_day},
+    tag::{TagSigningKey, recover_lookup_keys},
+    text::PaymentId,
+    till::TillSecret,
+    transaction::Effects,
+};
+
+use super::{Store, sql::Blob};
+use crate::{
+    error::{Result, WalletError},
+    payment::Payment,
+    receipt::ReceiptNumber,
+};
+
+/// A till that scans compares each output with one key for each sale, so that key has no day.
+const SCANNED_NOTICE_DAY: u64 = 0;
+
+/// A lookup key, or the bytes of a tag key.
+type NoticeKey = [u8; 16];
+
+fn derive_notice_key(secret: &TillSecret, receipt: ReceiptNumber) -> TagKey {
+    secret.derive_refund_tag_key(&encode(&receipt))
+}
+
+impl Store<'_> {
+    /// Returns the tag of the change, if the payment `id` is the first refund of a till's sale. A second
+    /// use of the key would link two refunds.
+    pub(crate) fn select_refund_notice(
+        &self,
+        id: &PaymentId,
+        anchor: &Header,
+    ) -> Result<Option<TagSigningKey>> {
+        let Some(receipt) = ReceiptNumber::from_refund_id(id) else {
+            return Ok(None);
+        };
+        let sale = self.find_sale(receipt)?;
+        let till = sale.map(|sale| self.find_till_of_sale(&sale)).transpose()?;
+        let is_first =
+            (self.list_sale_refunds(receipt)?.iter()).all(|refund| refund.height.is_none());
+        let Some(till) = till.flatten().filter(|_| is_first) else {
+            return Ok(None);
+        };
+        let day = match till.tag_scheme() {
+            Some(_) => get_anchor_day(anchor).map_err(|_| WalletError::ShardNotUpgraded)?,
+            None => SCANNED_NOTICE_DAY,
+        };
+        let tag_key = derive_notice_key(
+            &TillSecret::derive(&self.account.viewing_key, till.index),
+            receipt,
+        );
+        Ok(Some(tag_key.derive_signing_key(
+            self.account.genesis.id(),
+            day,
+            0,
+        )))
+    }
+
+    /// Makes a till that scans look for the notice of `payment`, if that is a sale.
+    pub(super) fn insert_scanned_notice_key(&self, payment: &Payment) -> Result<()> {
+        let till_key = (self.account.till_key.as_ref()).filter(|key| key.tag_scheme.is_none());
+        let (Some(till_key), Some(receipt)) = (till_key, payment.receipt()) else {
+            return Ok(());
+        };
+        let signing_key = derive_notice_key(&till_key.secret, receipt).derive_signing_key(
+            self.account.genesis.id(),
+            SCANNED_NOTICE_DAY,
+            0,
+        );
+        self.insert_notice_key(signing_key.compute_lookup_key(), receipt)
+    }
+
+    /// Records the notices among `transactions`, if the wallet is a till.
+    pub(crate) fn find_refund_notices(&self, transactions: &[Effects]) -> Result<()> {
+        if self.account.till_key.is_none() {
+            return Ok(());
+        }
+        let outputs = transactions.iter().flat_map(|effects| &effects.outputs);
+        let tags =
+            Vec::from_iter(outputs.map(|output| (output.compact.tag, output.compact.commitment)));
+        (recover_lookup_keys(&tags).iter().flatten())
+            .try_for_each(|&key| self.record_refund_notice(key))
+    }
+
+    /// Makes the syncs of a till that reads by tags look up the notice of the sale with `receipt`.
+    pub(crate) fn insert_queried_notice_key(
+        &self,
+        secret: &TillSecret,
+        receipt: ReceiptNumber,
+    ) -> Result<()> {
+        self.insert_notice_key(derive_notice_key(secret, receipt).0, receipt)
+    }
+
+    pub(crate) fn delete_queried_notice_key(
+        &self,
+        secret: &TillSecret,
+        receipt: ReceiptNumber,
+    ) -> Result<()> {
+        let key = Blob(derive_notice_key(secret, receipt).0);
+        (self.sql).execute_statement("DELETE FROM refund_notice_keys WHERE key = ?1", &[&key])
+    }
+
+    /// Returns the tag keys of [`Self::insert_queried_notice_key`].
+    pub fn list_queried_notice_keys(&self) -> Result<Vec<TagKey>> {
+        let sql = "SELECT key FROM refund_notice_keys";
+        self.sql
+            .query_rows(sql, &[], |row| row.get_blob(0).map(TagKey))
+    }
+
+    fn insert_notice_key(&self, key: NoticeKey, receipt: ReceiptNumber) -> Result<()> {
+        let sql = "INSERT OR IGNORE INTO refund_notice_keys VALUES (?1, ?2)";
+        self.sql
+            .execute_statement(sql, &[&Blob(key), &Blob(receipt)])
+    }
+
+    /// Records that a saved output has the lookup key or the tag key `key`.
+    pub fn record_refund_notice(&self, key: NoticeKey) -> Result<()> {
+        self.sql.execute_statement(
+            "INSERT OR IGNORE INTO refund_notices SELECT receipt FROM refund_notice_keys WHERE key = ?1",
+            &[&Blob(key)],
+        )
+    }
+
+    pub(super) fn has_refund_notice(&self, receipt: ReceiptNumber) -> Result<bool> {
+        let sql = "SELECT 1 FROM refund_notices WHERE receipt = ?1";
+        self.sql.has_row(sql, &[&Blob(receipt)])
+    }
+}

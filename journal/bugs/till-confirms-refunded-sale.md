@@ -1,0 +1,13 @@
+# A till confirmed a sale that its shop had refunded
+
+- Found by: a model that tested 0.4.0 before its release; it was a known issue.
+- Symptom: the customer got the goods at the till and the money from the office.
+- Cause: a refund pays the customer, so a till's key opens none of its outputs.
+- Fix: rule TILL-8. The change of the first refund has a tag that derives from the till's secret and the receipt number. A till that scans
+  compares every output of its shard with one stored key for each sale. A till that reads by tags looks the key up when it confirms, from
+  the hour of the sale. The tag of the return address was rejected, because a refund with `--to` lacks it. A third output to the till would
+  have given the refund the public shape of a payroll, and a separate transaction a second fee.
+- Test: `no_till_confirms_a_sale_that_its_shop_has_refunded`.
+- Cost: a scanning till recovers the lookup key of each output of its own shard. A confirmation in a till that reads by tags takes two
+  syncs, and shows the gateways the hour of the sale. A refund that 0.4.0 made has no notice, and one that the ledger could not deliver
+  still counts.
