@@ -266,8 +266,8 @@ impl Backup {
             result => result?,
         };
         let mut heights = self.directory.list_snapshot_heights(chain)?;
-        if !index.contains_key(&chain) {
-            index.insert(chain, heights.clone());
+        if let std::collections::btree_map::Entry::Vacant(entry) = index.entry(chain) {
+            entry.insert(heights.clone());
             self.directory.write_snapshot_index(&index)?;
         }
         heights.retain(|&height| height <= point.height);
