@@ -1,5 +1,8 @@
 //! Connections over gRPC-Web and the browser's `fetch`.
 
+mod decoder;
+mod fetch;
+
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
@@ -8,15 +11,13 @@ use bytes::Bytes;
 use futures::future::{Either, select};
 use gloo_timers::future::sleep;
 use shardnote_protocol::chain::NetworkId;
+use tonic::Request;
 use tonic::body::Body;
 use tonic::client::GrpcService;
 use tonic::codegen::http::{self, uri::PathAndQuery};
 use tonic::service::interceptor::InterceptedService;
-use tonic::{Request, Status};
-use tonic_web_wasm_client::Client;
-use tonic_web_wasm_client::options::{Credentials, FetchOptions, Redirect, ReferrerPolicy};
-use tower::ServiceExt;
 use tower::util::MapResponse;
+use tower::{ServiceExt, service_fn};
 
 use crate::calls::{
     BytesCodec, NetworkIdInterceptor, await_slow_response, build_timeout_error, convert_stream,
@@ -29,19 +30,15 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// The [`Transport`] of a browser. It cannot ping, so only its caller detects a silent stream.
 pub struct GrpcWebTransport {
-    client: Client,
+    url: String,
     interceptor: NetworkIdInterceptor,
     received_byte_count: Arc<AtomicU64>,
 }
 
 impl GrpcWebTransport {
     pub fn new(url: &str, network_id: &NetworkId) -> Self {
-        let options = FetchOptions::new()
-            .credentials(Credentials::Omit)
-            .redirect(Redirect::Error)
-            .referrer_policy(ReferrerPolicy::NoReferrer);
         Self {
-            client: Client::new_with_options(url.trim_end_matches('/').into(), options),
+            url: url.trim_end_matches('/').into(),
             interceptor: NetworkIdInterceptor::new(network_id),
             received_byte_count: Arc::default(),
         }
@@ -51,8 +48,8 @@ impl GrpcWebTransport {
         &self,
         counters: [Arc<AtomicU64>; 2],
     ) -> impl GrpcService<Body, ResponseBody = Body> {
-        let service = (self.client.clone())
-            .map_err(|error| Status::unavailable(error.to_string()))
+        let url = self.url.clone();
+        let service = service_fn(move |request| fetch::send_request(url.clone(), request))
             .map_result(crate::version::check_server);
         MapResponse::new(
             InterceptedService::new(service, self.interceptor.clone()),
