@@ -137,8 +137,17 @@ impl Income<'_> {
         ids: &[PaymentId],
         challenge: &str,
     ) -> Result<IncomeProof> {
-        let account = &self.0.context.account;
-        account.check_not_till()?;
+        Self::create_joint_proof(std::slice::from_ref(self), confirmations, ids, challenge).await
+    }
+
+    /// Like [`Self::create_proof`], for the payments to any of `payees`, such as both wallets of a move.
+    pub async fn create_joint_proof(
+        payees: &[Self],
+        confirmations: &[PaymentConfirmation],
+        ids: &[PaymentId],
+        challenge: &str,
+    ) -> Result<IncomeProof> {
+        (payees.iter()).try_for_each(|payee| payee.0.context.account.check_not_till())?;
         let mut statements = list_distinct_statements(confirmations);
         let get_id = |signed: &SignedStatement| signed.statement.derive_payment_id();
         if let Some(id) = ids
@@ -154,15 +163,22 @@ impl Income<'_> {
                 .iter()
                 .map(|signed| signed.statement.address.diversifier),
         );
-        let check_addresses = move |store: &Store| {
-            (diversifiers.into_iter()).try_for_each(|diversifier| {
-                check_not_return_address(store.find_purchase(diversifier)?.is_some())
-            })
-        };
-        self.0.context.read_store(check_addresses).await?;
-        let tills = self.read_tills().await?;
+        let mut accounts = Vec::new();
+        for payee in payees {
+            let (context, diversifiers) = (&payee.0.context, diversifiers.clone());
+            let check_addresses = move |store: &Store| {
+                (diversifiers.into_iter()).try_for_each(|diversifier| {
+                    check_not_return_address(store.find_purchase(diversifier)?.is_some())
+                })
+            };
+            context.read_store(check_addresses).await?;
+            accounts.push((&context.account, payee.read_tills().await?));
+        }
         let add_key = |signed: SignedStatement| {
-            find_payee_key(account, &tills, &signed.statement.address).map(|key| (signed, key))
+            let key = (accounts.iter()).find_map(|(account, tills)| {
+                find_payee_key(account, tills, &signed.statement.address)
+            });
+            key.map(|key| (signed, key))
         };
         let statements = (statements.into_iter().map(add_key).collect::<Option<_>>()).ok_or_else(|| {
             WalletError::from_invalid_argument(
