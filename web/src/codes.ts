@@ -12,8 +12,11 @@ export interface Code {
   text: string;
 }
 
-/** Returns the only valid code of `text`. Its lines are joined if a code spans several. */
-export async function findCode(text: string): Promise<Code> {
+/**
+ * Returns the only valid code of `text`. Its lines are joined if a code spans several.
+ * It fails with `errorCode` if nothing resembles a code.
+ */
+export async function findCode(text: string, errorCode = "invalid_payee"): Promise<Code> {
   let firstFailure: unknown;
   for (const variant of [text, text.replace(INVISIBLE_CHARACTERS, "")]) {
     const codes: Code[] = [];
@@ -27,5 +30,5 @@ export async function findCode(text: string): Promise<Code> {
     if (codes.length > 1) throw { code: "several_codes" } satisfies Failure;
     if (codes[0]) return codes[0];
   }
-  throw firstFailure ?? ({ code: "invalid_payee" } satisfies Failure);
+  throw firstFailure ?? ({ code: errorCode } satisfies Failure);
 }

@@ -1,7 +1,7 @@
 /** Exports the history as CSV, in the member's language and time zone. */
 
 import { downloadFile } from "./download";
-import { formatAddress, formatEntryType, formatPayer, messages } from "./language";
+import { formatAddress, formatEntryType, formatMemo, formatPayer, messages } from "./language";
 import { wallet } from "./wallet/client";
 
 /** Returns a local time such as `2027-01-31 23:59:59`, which spreadsheets of every locale read as a date. */
@@ -31,7 +31,7 @@ export async function downloadStatement(): Promise<void> {
       : entry.direction === "outgoing"
         ? formatAddress(entry.payee ?? "")
         : "",
-    entry.memo,
+    entry.returnOf ? formatMemo(entry) || `${text.refundOf} ${entry.returnOf}` : entry.memo,
     text.statuses[entry.status],
     entry.amount,
     entry.fee,

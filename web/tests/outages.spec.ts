@@ -33,7 +33,7 @@ test("a lost connection is shown with a retry, and the payment is then made once
     await devnet.signalProcesses("gateway-", "SIGSTOP");
     try {
       for (const { page } of [member, vendor]) {
-        await expect(page.getByRole("status")).toContainText(/longer than usual|offline/);
+        await expect(page.getByRole("status")).toContainText(/longer than usual|network does not answer/);
         await expect(page.getByRole("button", { name: "Try again" })).toBeVisible();
       }
     } finally {
@@ -89,4 +89,82 @@ test("a page that is frozen in mid-payment pays once", async ({ devnet, openPhon
     /−1.01Settled/,
     /\+100.00Settled/,
   ]);
+});
+
+test("a payment whose transaction has failed stays one pending row until it is paid", async ({
+  devnet,
+  openPhone,
+}) => {
+  const [member, otherPhone] = await Promise.all([openPhone(), openPhone()]);
+  await member.createFundedWallet("100");
+  await otherPhone.restoreWallet(member.words.join(" "));
+  const { uri } = await devnet.runCommand<{ uri: string }>(
+    "wallet --dir employer request --amount 3.33 --memo Tea",
+  );
+  await member.context.route("**/SubmitAndFollow", (route) => route.abort());
+  await member.page.goto(`${devnet.url}#/pay/${uri}`);
+  await Promise.all([member.page.waitForRequest("**/SubmitAndFollow"), member.tapControl("Pay 3.34")]);
+  await member.showHome();
+
+  // The other phone spends the transaction's input. Without its key, the wallet cannot prove another one.
+  await member.page.reload();
+  await member.page.evaluate(() => caches.delete("proving-keys"));
+  await member.context.route("**/GetProvingKey", () => {});
+  await otherPhone.payEmployer("10", "10.01");
+  await member.unlockWallet();
+  await expect(member.history.filter({ hasText: "−10.01" })).toBeVisible();
+  await expect.soft(member.history.filter({ hasText: "Tea" })).toHaveText([/−3.34Pending/]);
+  await expect(member.balance).toHaveText("86.65");
+
+  await member.tapControl(/^Tea/);
+  await member.context.route("**/{GetProvingKey,SubmitAndFollow}", (route) => route.continue());
+  await member.page.reload();
+  await member.unlockWallet();
+  await member.expectHeading("Settled");
+  await member.expectBalance("86.65");
+  await expect(member.history.filter({ hasText: "Tea" })).toHaveText([/−3.34Settled/]);
+});
+
+test("a notice blames the cooperative's network for its outages, and not the phone", async ({
+  devnet,
+  openPhone,
+}) => {
+  const member = await openPhone();
+  await member.createFundedWallet("100", 1);
+  const expectNotice = (text: string) =>
+    expect(async () => {
+      await member.tapControl("Refresh");
+      await expect(member.page.getByRole("status")).toContainText(text, { timeout: 3000 });
+    }).toPass({ timeout: 120_000 });
+
+  await test.step("no gateway answers, and then only some requests fail", async () => {
+    await member.context.route(
+      ({ origin }) => devnet.gatewayUrls.includes(origin),
+      (route) => route.abort(),
+    );
+    await expectNotice("The cooperative's network does not answer.");
+    await member.context.unrouteAll();
+    await member.context.route(/\/(Query|GetSegment|StreamSegments)$/, (route) => route.abort());
+    await devnet.payWage(await member.createStandingRequest("Bakery"), "1", "Bonus");
+    await member.showHome();
+    await expectNotice("Your connection works, but part of the cooperative's network");
+    await member.context.unrouteAll();
+    await member.expectBalance("101.00");
+  });
+
+  await test.step("the payee's shard stops during a payment", async () => {
+    const { uri } = await devnet.runCommand<{ uri: string }>("wallet --dir employer request --amount 3");
+    await member.context.route("**/SubmitAndFollow", (route) => route.abort());
+    await member.page.goto(`${devnet.url}#/pay/${uri}`);
+    await Promise.all([member.page.waitForRequest("**/SubmitAndFollow"), member.tapControl("Pay 3.01")]);
+    await member.showHome();
+    await devnet.signalProcesses("shard-0-", "SIGSTOP");
+    try {
+      await expectNotice("Part of the cooperative's network is delayed");
+    } finally {
+      await devnet.signalProcesses("shard-0-", "SIGCONT");
+    }
+    // The next test needs a shard that has caught up.
+    await devnet.payWage(await member.createStandingRequest("Bakery"), "1", "Bonus");
+  });
 });

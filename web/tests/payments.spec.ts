@@ -53,7 +53,7 @@ for (const isOperatorDown of [false, true]) {
     });
 
     await vendor.scanScreen(member);
-    await vendor.expectHeading("Paid to you");
+    await vendor.expectResult("Paid to you", true);
     if (!isOperatorDown)
       await Promise.all([checkScreen(member.page, "proof"), checkScreen(vendor.page, "checked")]);
     await expect(vendor.page.getByRole("definition").first()).toHaveText(MARKUP_MEMO);
@@ -64,7 +64,7 @@ for (const isOperatorDown of [false, true]) {
     await newPhone.submitForm({ "Or paste a link or proof": proof.slice(0, -1) }, "Continue");
     await newPhone.expectAlert("This is not a complete proof.");
     await newPhone.page.goto(proofLink);
-    await newPhone.expectHeading("Valid proof");
+    await newPhone.expectResult("Valid proof", false);
     await newPhone.tapControl("Back");
 
     await member.expectBalance("1,237.49");

@@ -8,6 +8,7 @@ import {
   expect,
   type Locator,
   type Page,
+  type Route,
 } from "@playwright/test";
 import type { Devnet } from "./devnet";
 
@@ -123,6 +124,12 @@ export class Phone {
     await expect(this.page.getByRole("heading", { name, exact: true })).toBeVisible();
   }
 
+  /** Expects the result `name`, which is green only if `isGreen`. */
+  async expectResult(name: string, isGreen: boolean): Promise<void> {
+    await this.expectHeading(name);
+    await expect(this.page.locator(".result.check")).toHaveCount(Number(isGreen));
+  }
+
   async expectAlert(text: string | RegExp): Promise<void> {
     await expect(this.page.getByRole("alert")).toContainText(text);
   }
@@ -167,6 +174,25 @@ export class Phone {
     );
   }
 
+  /** Goes through a move up to its confirmation. */
+  async prepareMove(): Promise<void> {
+    await this.showHome();
+    await this.tapControl("Settings");
+    await this.tapControl("My phone or words were stolen");
+    await this.tapControl("Show my new words");
+    await this.confirmWords();
+  }
+
+  async confirmMove(): Promise<void> {
+    await this.submitForm({ Passphrase: PASSPHRASE }, "Move my money");
+  }
+
+  /** Returns the link to the proof of the payment on the screen. */
+  async copyProofLink(): Promise<string> {
+    await this.tapControl("Proof of payment");
+    return this.copySharedText("Share the proof");
+  }
+
   async createFundedWallet(amount: string, shard?: number): Promise<void> {
     await this.createWallet(shard);
     await this.devnet.payWage(await this.createStandingRequest("Bakery"), amount, "Wage");
@@ -187,6 +213,19 @@ export class Phone {
   /** Fails the first request of every later sync. */
   async blockSyncs(): Promise<void> {
     await this.context.route("**/GetManifest", (route) => route.abort());
+  }
+
+  /** Delays every request to a gateway until `action` has ended. */
+  async runWithoutResponses(action: () => Promise<void>): Promise<void> {
+    const routes: Route[] = [];
+    let isDelaying = true;
+    await this.context.route(
+      ({ origin }) => this.devnet.gatewayUrls.includes(origin),
+      (route) => (isDelaying ? routes.push(route) : route.continue()),
+    );
+    await action();
+    isDelaying = false;
+    await Promise.allSettled(routes.map((route) => route.continue()));
   }
 
   /** Playwright makes the renderer keep a copy of every response. No public call turns that off. */

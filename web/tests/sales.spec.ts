@@ -52,6 +52,23 @@ test("a vendor finds an unpaid invoice again, sees it expire, and is told of a s
   await vendor.showHome();
   await expect(vendor.history).toHaveText([/\+5.00Paid again/, /\+5.00Settled/]);
   await expect(vendor.page.getByRole("alert")).toBeHidden();
+
+  await test.step("the list states its age, and a refresh finds the payment of an unwatched invoice", async () => {
+    await vendor.createInvoice("5.50", "Soup");
+    const soupLink = await vendor.copySharedText("Share a link");
+    await vendor.tapControl("Next sale");
+    await vendor.createInvoice("2.20", "Rice");
+    await vendor.tapControl("Next sale");
+    await expect(vendor.page.getByText(/^Updated /)).toBeVisible();
+    await customer.page.goto(soupLink);
+    await customer.tapControl("Pay 5.51");
+    await customer.expectHeading("Settled");
+    await expect(async () => {
+      await vendor.tapControl("Refresh");
+      await expect(vendor.history).toHaveText([/Rice/, /Bun/], { timeout: 3000 });
+    }).toPass();
+    await expect(vendor.page.getByRole("region", { name: "Today's sales" })).toContainText("3 payments15.50");
+  });
 });
 
 test("a sale needs no sync, and its refunds reach the customer", async ({ openPhone }) => {
@@ -90,6 +107,29 @@ test("a sale needs no sync, and its refunds reach the customer", async ({ openPh
     await checkScreen(vendor.page, "refund");
     await customer.expectBalance("98.99");
     await expect(customer.history).toHaveText([/^Refund.*\+2.00/, /^Refund.*\+2.00/, /^Tea/, /Wage/]);
+  });
+
+  await test.step("the total, the sale and its proof show the refunds", async () => {
+    await customer.tapControl(/^Tea/);
+    await vendor.page.goto(await customer.copyProofLink());
+    await expect.soft(vendor.page.getByRole("heading", { name: "Refunded 4.00" })).toBeVisible();
+    await expect.soft(vendor.page.locator(".result.check")).toBeHidden();
+    await vendor.showHome();
+    await expect.soft(vendor.history.last()).toHaveText(/^Tea.*\+5.00Refunded 4.00/);
+    await vendor.tapControl("Get paid");
+    const total = vendor.page.getByRole("region", { name: "Today's sales" });
+    await expect.soft(total).toContainText("1 payment · Refunded 4.001.00");
+    await customer.showHome();
+  });
+
+  await test.step("a locked wallet checks a proof only once it is open", async () => {
+    await customer.tapControl(/^Tea/);
+    await customer.page.goto(await customer.copyProofLink());
+    await customer.page.reload();
+    await expect(customer.page.getByRole("heading", { level: 1 })).toHaveText("Welcome back");
+    await customer.unlockWallet();
+    await customer.expectResult("Not paid to you", false);
+    await customer.showHome();
   });
 
   await test.step("a customer can decline the return address", async () => {

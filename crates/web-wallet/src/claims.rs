@@ -12,13 +12,25 @@ use crate::{
     wallet::WebWallet,
 };
 
+impl WebWallet {
+    fn parse_claim(&self, text: &str) -> Result<ClaimCode> {
+        ClaimCode::from_text(text, self.wallet.genesis().id())
+            .map_err(|error| Failure::from_text_error("invalid_claim", error))
+    }
+}
+
 #[wasm_bindgen]
 impl WebWallet {
+    /// Fails unless `text` is a complete code of this network. It makes no request.
+    #[wasm_bindgen(js_name = checkClaim)]
+    pub fn check_claim(&self, text: &str) -> Result<()> {
+        self.parse_claim(text).map(drop)
+    }
+
     /// Pays the code `text` into this wallet, and returns its `amount` and whether it was `repeated`.
     #[wasm_bindgen(js_name = redeemClaim)]
     pub async fn redeem_claim(&self, text: &str) -> Result<JsValue> {
-        let code = ClaimCode::from_text(text, self.wallet.genesis().id())
-            .map_err(|error| Failure::from_text_error("invalid_claim", error))?;
+        let code = self.parse_claim(text)?;
         let claims = Claims {
             wallet: &self.wallet,
             network: &self.network,

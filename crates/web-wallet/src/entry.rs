@@ -1,14 +1,17 @@
 //! One line of the history. `web/src/wallet/types.ts` declares the same fields.
 
 use serde::{Serialize, Serializer};
-use shardnote_light_wallet::PayerDirectory;
-use shardnote_protocol::{amount::Amount, genesis::BlockTime};
+use shardnote_light_wallet::{PayerDirectory, claims::REDEMPTION_MEMO};
+use shardnote_protocol::{amount::Amount, chain::ShardId, genesis::BlockTime};
 use shardnote_wallet_core::{
-    Direction, HistoryQuery, Payee, Payment, PaymentKind, PaymentStatus, ReceiptNumber,
+    Direction, HistoryQuery, MoveState, Payee, Payment, PaymentKind, PaymentStatus, ReceiptNumber,
     error::Result, store::Store,
 };
 
-use crate::{orders::Order, requests::PayerEntry};
+use crate::{
+    orders::{Order, list_unsent_orders},
+    requests::{PayerEntry, is_claim_request},
+};
 
 /// A number of minor units that may be negative. Its JSON form is a decimal string.
 #[derive(Clone, Copy)]
@@ -26,29 +29,36 @@ impl Serialize for SignedAmount {
 #[derive(Serialize)]
 #[serde(rename_all = "camelCase")]
 pub struct Entry {
-    id: String,
+    pub id: String,
     part_index: u32,
     /// `None` for an order.
     pub sequence: Option<u64>,
-    direction: Direction,
-    status: PaymentStatus,
+    pub direction: Direction,
+    pub status: PaymentStatus,
     /// It is 0 for an internal payment, whose money stays in the wallet.
     pub amount: Amount,
     fee: Amount,
-    total: Amount,
+    pub total: Amount,
     /// What the entry adds to the balance.
     pub change: SignedAmount,
     memo: String,
     payee: Option<String>,
+    /// That of the payee.
+    #[serde(skip)]
+    pub shard: Option<ShardId>,
     /// The standing request that an incoming payment pays.
     payer: Option<PayerEntry>,
+    /// Whether an incoming payment empties a claim code.
+    is_claim: bool,
+    /// Whether an outgoing payment belongs to the move of any device.
+    pub is_move: bool,
     /// Whether an incoming payment pays an invoice of any device.
     pub is_sale: bool,
     /// Whether an earlier payment has paid that invoice.
     is_repeated: bool,
-    receipt: Option<ReceiptNumber>,
+    pub receipt: Option<ReceiptNumber>,
     /// The receipt number of the sale or purchase that this payment refunds.
-    return_of: Option<ReceiptNumber>,
+    pub return_of: Option<ReceiptNumber>,
     /// What the wallet has refunded of an incoming payment, if anything.
     returned: Option<Amount>,
     /// The rest of an incoming payment whose return address is valid, if any is left.
@@ -63,6 +73,8 @@ pub struct EntryReader<'a> {
     store: &'a Store<'a>,
     block_time: BlockTime,
     pub payers: PayerDirectory<'a>,
+    /// Each has the status of its payment, whatever an earlier attempt has.
+    unsent_orders: Vec<Order>,
 }
 
 fn compute_change(payment: &Payment) -> i128 {
@@ -81,16 +93,23 @@ impl<'a> EntryReader<'a> {
             store,
             block_time: store.read_cursor()?.block_time(),
             payers: PayerDirectory::read(store)?,
+            unsent_orders: list_unsent_orders(store)?,
         })
     }
 
     /// Returns the entries after `after_sequence`, oldest first, in the same order on every device.
+    /// It omits a failed attempt whose order [`Self::list_order_entries`] returns.
     pub fn list_entries(&self, after_sequence: u64) -> Result<Vec<Entry>> {
         let mut entries = Vec::new();
         for (sequence, payment, _) in self.store.list_history(HistoryQuery {
             after_sequence,
             ..HistoryQuery::default()
         })? {
+            if payment.status == PaymentStatus::Failed
+                && (self.unsent_orders.iter()).any(|order| order.id == payment.id)
+            {
+                continue;
+            }
             let entry = self.convert_payment(&payment)?;
             let is_income = payment.direction == Direction::Incoming && entry.return_of.is_none();
             let address = payment.address().filter(|_| is_income);
@@ -102,11 +121,24 @@ impl<'a> EntryReader<'a> {
                 None => Vec::new(),
             };
             let get_rank = |payment: &Payment| (payment.timestamp_ms, *payment.id.as_bytes());
+            let is_claim = (payer.as_ref().filter(|_| entry.memo == REDEMPTION_MEMO))
+                .map_or(Ok(false), |payer| is_claim_request(self.store, payer))?;
+            let payer = (payer.filter(|_| !is_claim))
+                .map(|payer| PayerEntry::new(self.store, payer))
+                .transpose()?;
+            // The core has written these memos, in English.
+            let has_own_memo = !(is_claim
+                || entry.is_move
+                || payer.as_ref().is_some_and(|payer| payer.is_old_wallet));
             entries.push(Entry {
                 sequence: Some(sequence),
-                payer: payer
-                    .map(|payer| PayerEntry::new(self.store, payer))
-                    .transpose()?,
+                memo: if has_own_memo {
+                    entry.memo
+                } else {
+                    String::new()
+                },
+                payer,
+                is_claim,
                 is_sale: !invoice_payments.is_empty(),
                 is_repeated: (invoice_payments.iter())
                     .any(|other| get_rank(other) < get_rank(&payment)),
@@ -115,6 +147,12 @@ impl<'a> EntryReader<'a> {
         }
         entries.sort_by_cached_key(|entry| (entry.timestamp_ms, entry.id.clone(), entry.sequence));
         Ok(entries)
+    }
+
+    /// Returns the orders that no attempt in the history represents.
+    pub fn list_order_entries(&self) -> Result<Vec<Entry>> {
+        let orders = self.unsent_orders.iter().cloned();
+        orders.map(|order| self.convert_order(order)).collect()
     }
 
     pub fn convert_order(&self, order: Order) -> Result<Entry> {
@@ -176,7 +214,11 @@ impl<'a> EntryReader<'a> {
             memo,
             payee: (payment.payee.as_ref())
                 .map(|payee| payee.to_text(self.store.account.genesis.id(), true)),
+            shard: payment.address().map(|address| address.shard),
             payer: None,
+            is_claim: false,
+            is_move: payment.direction == Direction::Outgoing
+                && MoveState::from_payment_id(self.store.account, &payment.id).is_some(),
             is_sale: false,
             is_repeated: false,
             timestamp_ms: payment.timestamp_ms,

@@ -3,7 +3,7 @@
 use serde_json::{Value, json};
 use shardnote_protocol::{address::TextForm, network::Network, text::PaymentId};
 use shardnote_wallet_core::{
-    ConfirmedIncome, IncomeProof, PayerIdentity, PaymentConfirmation, WalletError,
+    ConfirmedIncome, Income, IncomeProof, PayerIdentity, PaymentConfirmation, Wallet, WalletError,
 };
 use wasm_bindgen::prelude::*;
 
@@ -63,12 +63,20 @@ impl WebWallet {
 
 #[wasm_bindgen]
 impl WebWallet {
-    /// Returns the payments of the confirmations `texts` that this wallet has received, oldest first.
+    /// Returns the payments of the confirmations `texts` that this wallet or an old one has received,
+    /// oldest first.
     #[wasm_bindgen(js_name = listConfirmedIncome)]
     pub async fn list_confirmed_income(&self, texts: Vec<String>) -> Result<JsValue> {
-        let payments = (self.wallet.income())
-            .list_confirmed_payments(&self.parse_confirmations(&texts)?)
-            .await?;
+        let (confirmations, mut payments) = (self.parse_confirmations(&texts)?, Vec::new());
+        for wallet in self.list_wallets() {
+            payments.extend(
+                wallet
+                    .income()
+                    .list_confirmed_payments(&confirmations)
+                    .await?,
+            );
+        }
+        payments.sort_by_key(|payment| payment.timestamp_ms);
         Ok(convert_to_js(&Vec::from_iter(
             payments.into_iter().map(convert_payment),
         )))
@@ -91,11 +99,9 @@ impl WebWallet {
             .map(|id| id.parse())
             .collect::<Result<Vec<PaymentId>, _>>()?;
         let confirmations = self.parse_confirmations(&texts)?;
-        Ok(self
-            .wallet
-            .income()
-            .create_proof(&confirmations, &ids, &challenge)
-            .await?
-            .to_text())
+        let wallets = self.list_wallets();
+        let payees = Vec::from_iter(wallets.iter().map(Wallet::income));
+        let proof = Income::create_joint_proof(&payees, &confirmations, &ids, &challenge).await?;
+        Ok(proof.to_text())
     }
 }

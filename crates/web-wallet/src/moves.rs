@@ -5,6 +5,7 @@ use wasm_bindgen::prelude::*;
 
 use crate::{
     error::{Result, convert_to_js},
+    old_wallets::read_summary,
     requests::create_old_wallet_name,
     wallet::WebWallet,
 };
@@ -44,12 +45,16 @@ impl WebWallet {
         ))
     }
 
-    /// Returns the core's `MoveOutflow` of a wallet that this device has not moved.
-    #[wasm_bindgen(js_name = readOutflow)]
-    pub async fn read_outflow(&self) -> Result<JsValue> {
-        Ok(convert_to_js(
-            &self.wallet.moves().read_outflow(None).await?,
-        ))
+    /// Includes `wallet`, which this device has moved to this one, in proofs and in the summary.
+    #[wasm_bindgen(js_name = addOldWallet)]
+    pub fn add_old_wallet(&self, wallet: &WebWallet) {
+        self.old_wallets.borrow_mut().push(wallet.wallet.clone());
+    }
+
+    /// Returns the [`crate::old_wallets::OldWalletSummary`] as of each old wallet's last sync.
+    #[wasm_bindgen(js_name = summarizeOldWallets)]
+    pub async fn summarize_old_wallets(&self) -> Result<JsValue> {
+        Ok(convert_to_js(&read_summary(&self.list_wallets()).await?))
     }
 
     /// Ends the refusals with `move_incomplete`, and tells whether other devices learn that too.

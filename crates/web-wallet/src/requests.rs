@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures::future::abortable;
 use serde::Serialize;
-use shardnote_light_wallet::{Payer, PayerDirectory, select_name_inputs};
+use shardnote_light_wallet::{Payer, PayerDirectory, claims::REDEMPTION_MEMO, select_name_inputs};
 use shardnote_protocol::{
     address::Address,
     request::{RequestKind, TAG_PERIOD_MS},
@@ -28,7 +28,7 @@ pub struct PayerEntry {
     number: u16,
     name: Option<String>,
     /// Whether it is the request to which a move forwards money. The old words reveal it.
-    is_old_wallet: bool,
+    pub is_old_wallet: bool,
     uri: String,
     linkable: bool,
 }
@@ -50,10 +50,29 @@ impl PayerEntry {
     }
 }
 
+/// Tells whether the wallet has issued the request of `payer` to redeem a claim code. A request that has
+/// a name or another payment is in use as a payer's.
+pub fn is_claim_request(store: &Store, payer: &Payer) -> WalletResult<bool> {
+    if payer.name.is_some() {
+        return Ok(false);
+    }
+    let payments = store.list_live_payments(&payer.request.address, Direction::Incoming)?;
+    Ok(matches!(&payments[..], [payment] if payment.memo.to_string() == REDEMPTION_MEMO))
+}
+
 /// Returns the requests that the member may share.
+pub fn list_shareable_payers(store: &Store) -> WalletResult<Vec<Payer>> {
+    let mut payers = Vec::new();
+    for payer in PayerDirectory::read(store)?.list_payers(store)? {
+        if payer.name != Some(create_old_wallet_name()) && !is_claim_request(store, &payer)? {
+            payers.push(payer);
+        }
+    }
+    Ok(payers)
+}
+
 fn list_payers(store: &Store) -> WalletResult<Vec<PayerEntry>> {
-    let payers = PayerDirectory::read(store)?.list_payers(store)?.into_iter();
-    let payers = payers.filter(|payer| payer.name != Some(create_old_wallet_name()));
+    let payers = list_shareable_payers(store)?.into_iter();
     payers.map(|payer| PayerEntry::new(store, payer)).collect()
 }
 

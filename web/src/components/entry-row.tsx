@@ -15,17 +15,23 @@ export function formatEntryRoute({ sequence, id }: Entry): string {
   return formatRoute("payment", `${sequence ?? ""}:${id}`);
 }
 
-/** Shows what the entry adds to the balance, its fee included. */
-export function EntryRow({ entry }: { entry: Entry }) {
-  const [{ direction, status, payer }, memo] = [entry, formatMemo(entry)];
+function formatStatus({ isRepeated, returned, status }: Entry): string {
+  const text = messages.value;
+  if (returned) return text.formatReturned(formatAmount(returned));
+  return isRepeated ? text.paidAgain : text.statuses[status];
+}
+
+/** Shows what the entry adds to the balance, its fee included. An old wallet's entry has no screen of its own. */
+export function EntryRow({ entry, isOldWallet }: { entry: Entry; isOldWallet?: boolean }) {
+  const { direction, status, payer } = entry;
   const title =
-    [payer && formatPayer(payer), !payer?.isOldWallet && memo].filter(Boolean).join(" · ") ||
-    formatEntryType(entry);
+    [payer && formatPayer(payer), formatMemo(entry)].filter(Boolean).join(" · ") || formatEntryType(entry);
+  const statusClass = entry.returned ? "returned" : entry.isRepeated ? "repeated" : status;
   return (
     <li>
       <a
-        class={`row entry ${direction} ${entry.isRepeated ? "repeated" : status}`}
-        href={formatEntryRoute(entry)}
+        class={`row entry ${isOldWallet || entry.returned ? "" : direction} ${statusClass}`}
+        href={isOldWallet ? undefined : formatEntryRoute(entry)}
       >
         <span class="badge">
           <Icon name={direction === "internal" ? "refresh" : direction} />
@@ -36,7 +42,7 @@ export function EntryRow({ entry }: { entry: Entry }) {
         </span>
         <span class="value">
           <b>{status === "failed" ? formatAmount(entry.amount) : formatChange(entry.change)}</b>
-          <small>{entry.isRepeated ? messages.value.paidAgain : messages.value.statuses[status]}</small>
+          <small>{formatStatus(entry)}</small>
         </span>
       </a>
     </li>

@@ -43,10 +43,19 @@ export const english = {
   justNow: "just now",
   connection: {
     offline: "You are offline. This is what the wallet last saw, so newer payments may be missing.",
-    slow: "This is taking longer than usual. Check your connection. The wallet keeps trying.",
+    unreachable:
+      "The cooperative's network does not answer. If other sites work on this phone, the problem is not yours. Newer payments may be missing.",
+    degraded:
+      "Your connection works, but part of the cooperative's network does not answer. Newer payments may be missing.",
+    delayed: "Part of the cooperative's network is delayed, so payments take longer. Your connection works.",
+    slow: "This is taking longer than usual. The wallet keeps trying.",
     stale: "The network is delayed. Newer payments may be missing.",
   },
   downloadingKey: "Getting ready to pay (one-time download)",
+  storageEvictable:
+    "This browser may delete the wallet, for example after a week without use. Add it to your home screen, and keep your recovery words.",
+  storageEvictableMoved:
+    "A deletion also stops the forwarding from your old codes, so keep the old words too.",
   activity: "Activity",
   noActivity: "No payments yet. Tap “Get paid” to receive your first one.",
   showOlder: "Show older payments",
@@ -94,6 +103,8 @@ export const english = {
     `This amount has already been refunded ${count === 1 ? "once" : `${count} times`}. Refund it again`,
   refundOf: "Refund of",
   returned: "Refunded so far",
+  formatReturned: (amount: string) => `Refunded ${amount}`,
+  returnedHelp: "You received this payment, and have given that amount back.",
   allowRefunds: "Let shops refund me",
   allowRefundsHelp: "Each payment has its own return address, which does not identify you.",
   showProof: "Proof of payment",
@@ -120,7 +131,11 @@ export const english = {
   checkProof: "Check a proof",
   pasteProofLabel: "Or paste a link or proof",
   proofValid: "Valid proof",
-  proofValidHelp: "This payment was made. Compare its recipient with the characters under your code.",
+  proofValidHelp:
+    "This payment was made. Only the recipient's wallet can tell whether it was made to you, and whether it was refunded.",
+  paidToOldWallet: "Paid to your old wallet",
+  paidToOldWalletHelp:
+    "The payer has paid you, under recovery words that you have moved from. Whoever else has those words may have taken the money.",
   paidToYou: "Paid to you",
   paidToYouHelp:
     "This payment was made to your wallet. Check that its time and message are the ones you expect.",
@@ -150,6 +165,7 @@ export const english = {
   formatPaidAgain: (amount: string) => `Someone paid ${amount} to a request that was already paid.`,
   showPayment: "Show the payment",
   unpaidInvoices: "Unpaid requests",
+  unpaidInvoicesHelp: "As of the last update. Refresh before you ask anyone to pay again.",
   expired: "Expired",
   expiredWaitHelp: "A payment that was already sent can still arrive.",
   expiredHelp: "Nothing more will arrive.",
@@ -201,6 +217,14 @@ export const english = {
   movingHelp: "Keep the wallet open. If you close it, the move continues when you open it again.",
   formatMoved: (amount: string) => `Moved ${amount}`,
   movedHelp: "Only your new words can spend it. This phone also forwards later payments to your old codes.",
+  formatMovingNotice: (amount: string) => `Moving ${amount} from your old wallet. Keep the wallet open.`,
+  formatTaken: (amount: string) => `${amount} left your old wallet`,
+  formatTakenHelp: (moved: string) =>
+    `Another phone has spent it. If that was not you, the thief has it: tell your cooperative. This phone has moved ${moved} to your new words.`,
+  formatTakenNotice: (amount: string) => `Another phone has taken ${amount} in all from your old wallet.`,
+  otherPayments: "Spent by another phone",
+  movedToOtherWords: "Moved to other recovery words",
+  oldActivity: "Last payments of the old wallet",
   nothingMoved: "Nothing moved",
   nothingMovedHelp:
     "The old wallet had no more than a fee. If it should have had more, someone else has spent it.",
@@ -208,18 +232,30 @@ export const english = {
   moveUnfinishedHelp: "Your old wallet may still hold money. This phone keeps trying to move it.",
   oldPayers: "Payers who need a new code",
   oldPayersHelp: "The thief can spend what they pay to your old codes. Give each one the new code yourself.",
+  missingPayersHelp: "A code that has never been paid may be missing here. Its payer needs a new code too.",
+  formatLastPayment: (amount: string, time: string) => `Last paid ${amount}, ${time}`,
   needsNewCode: "Needs a new code",
   hasNewCode: "New code created",
   formatWaitingPayers: (count: number): string =>
     count === 1 ? "1 payer still needs a new code." : `${count} payers still need a new code.`,
-  removeMovedHelp: "This phone will stop forwarding payments to your old codes.",
+  removeMovedHelp:
+    "This phone will stop forwarding payments to your old codes, and your new words do not bring that back. Keep the old words too, because only they reach such payments.",
+  notForwarding:
+    "This wallet has replaced an older one, and this phone does not forward payments to the old codes. Keep the old words, and give each payer a new code.",
+  closeMove:
+    "I no longer have that phone: end the move for one fee. A request that the old wallet has paid can then be paid again.",
+  moveClosed: "The move has ended. Try again.",
 
   claimTitle: "Claim code",
-  claimHelp: "This code holds money for you. Keep it until the money is in this wallet.",
+  claimWelcome: "Create or restore a wallet to use your claim code.",
+  claimHelp:
+    "If this code is unused, its money goes into this wallet. Keep the code until the money has arrived.",
   claimButton: "Add to my wallet",
   formatClaimed: (amount: string) => `Received ${amount}`,
   claimedHelp: "The money is in this wallet, and the code is used up.",
-  claimRepeatedHelp: "This code had already paid this wallet. It pays only once.",
+  claimRepeated: "Nothing added",
+  formatClaimRepeatedHelp: (amount: string) =>
+    `This code had already paid ${amount} to this wallet. It pays only once.`,
 
   unexpectedError: "Something went wrong. Try again.",
   technicalDetails: "Technical details",
@@ -234,7 +270,8 @@ export const english = {
     disk_full: "This phone has no space left. Free some, and open the wallet again.",
     empty_id: "Enter a name.",
     funds_locked: "An earlier payment is still pending. Try again when it has settled.",
-    gateways_failed: "The network cannot be reached. Check your connection and try again.",
+    gateways_failed:
+      "The network cannot be reached. If other sites work on this phone, the cooperative's network has a problem. Try again.",
     history_conflict:
       "The network has undone blocks that this wallet had seen, so its payments and balance may be wrong. Remove the wallet from this device, and restore it with your recovery words.",
     inherited_id: "Your old wallet has already paid this request.",
@@ -280,7 +317,7 @@ export const english = {
     unknown_request: "This request was not made on this phone.",
     unsupported_schema: "A newer version has opened this wallet. Close all its tabs, and open it again.",
     wallet_moved:
-      "This wallet has moved to new recovery words, and makes no more payments. Restore the new words.",
+      "This wallet has moved to new recovery words, and makes no more payments. If you moved it, restore the new words. If you did not, a thief has your words and has taken the money: move to new words now, and give your employers new codes.",
     word_count: "There must be 24 words, and you entered #.",
     word_mismatch: "Word # does not match. Go back and check your paper.",
     wrong_network: "This code belongs to another cooperative's network.",

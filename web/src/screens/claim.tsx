@@ -1,30 +1,46 @@
 /** Redeems a claim code. */
 
 import { useSignal } from "@preact/signals";
-import { ActionButton } from "../components/form";
+import { findCode } from "../codes";
+import { ActionButton, FailureNotice, Loading, useLoad } from "../components/form";
 import { ConnectionNotice, KeyProgress } from "../components/notices";
 import { ResultBanner } from "../components/result";
 import { Screen } from "../components/screen";
 import { formatAmount, messages } from "../language";
 import { replaceRoute } from "../router";
 import { wallet } from "../wallet/client";
-import type { Redemption } from "../wallet/types";
+import { convertToFailure, type Failure, type Redemption } from "../wallet/types";
+
+/** The errors after which the code holds nothing for this member. */
+const FINAL_ERROR_CODES = ["claim_spent", "unknown_claim"];
+
+function RedemptionBanner({ redemption: { amount, repeated } }: { redemption: Redemption }) {
+  const [text, amountText] = [messages.value, formatAmount(amount)];
+  return repeated ? (
+    <ResultBanner icon="warning" title={text.claimRepeated} help={text.formatClaimRepeatedHelp(amountText)} />
+  ) : (
+    <ResultBanner icon="check" title={text.formatClaimed(amountText)} help={text.claimedHelp} />
+  );
+}
 
 export function Claim({ code }: { code: string }) {
   const text = messages.value;
-  const redemption = useSignal<Redemption>();
-  const redeemCode = async () => {
-    redemption.value = await wallet.redeemClaim(code);
-  };
-  if (redemption.value) {
-    const { amount, repeated } = redemption.value;
+  const parsed = useLoad(() => findCode(code, "invalid_claim"));
+  const [redemption, finalFailure] = [useSignal<Redemption>(), useSignal<Failure>()];
+  async function redeemCode(): Promise<void> {
+    try {
+      redemption.value = await wallet.redeemClaim(parsed.value?.text ?? code);
+    } catch (error) {
+      const failure = convertToFailure(error);
+      if (!FINAL_ERROR_CODES.includes(failure.code)) throw error;
+      finalFailure.value = failure;
+    }
+  }
+  if (redemption.value || finalFailure.value) {
     return (
       <Screen key="result" title={text.claimTitle}>
-        <ResultBanner
-          icon="check"
-          title={text.formatClaimed(formatAmount(amount))}
-          help={repeated ? text.claimRepeatedHelp : text.claimedHelp}
-        />
+        {redemption.value && <RedemptionBanner redemption={redemption.value} />}
+        <FailureNotice failure={finalFailure.value} />
         <button type="button" class="button primary bottom" onClick={() => replaceRoute("")}>
           {text.done}
         </button>
@@ -33,10 +49,16 @@ export function Claim({ code }: { code: string }) {
   }
   return (
     <Screen title={text.claimTitle}>
-      <p>{text.claimHelp}</p>
-      <ConnectionNotice />
-      <KeyProgress />
-      <ActionButton class="button primary bottom" label={text.claimButton} onClick={redeemCode} />
+      {parsed.value ? (
+        <>
+          <p>{text.claimHelp}</p>
+          <ConnectionNotice />
+          <KeyProgress />
+          <ActionButton class="button primary bottom" label={text.claimButton} onClick={redeemCode} />
+        </>
+      ) : (
+        <Loading result={parsed} />
+      )}
     </Screen>
   );
 }

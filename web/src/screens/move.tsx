@@ -1,16 +1,13 @@
-/** Moves the money to new recovery words, and lists the payers who need a new code. */
+/** Moves the money to new recovery words. */
 
 import { useSignal } from "@preact/signals";
-import { ActionButton, FailureNotice, Field, Form, useLoad } from "../components/form";
-import { KeyProgress } from "../components/notices";
-import { ResultBanner } from "../components/result";
+import { Field, Form } from "../components/form";
 import { Screen } from "../components/screen";
 import { CheckWords, ShowWords } from "../components/words";
-import { formatAmount, formatPayer, messages } from "../language";
-import { formatRoute, replaceRoute } from "../router";
-import { fetchNetworkFile, wallet, walletState } from "../wallet/client";
-import type { Failure, MoveStatus, Overview } from "../wallet/types";
-import { showNewCode } from "./payers";
+import { formatAmount, messages } from "../language";
+import { replaceRoute } from "../router";
+import { fetchNetworkFile, wallet } from "../wallet/client";
+import type { Failure, Overview } from "../wallet/types";
 
 type Step = "explanation" | "words" | "check" | "confirmation";
 
@@ -70,85 +67,4 @@ export function Move({ overview }: { overview: Overview }) {
         </Screen>
       );
   }
-}
-
-/** Returns the payers of the old wallet, and whether each has a code of the new one. */
-async function listOldPayers(): Promise<{ name: string; hasNewCode: boolean }[]> {
-  const [oldPayers, newPayers] = await Promise.all([wallet.listOldPayers(), wallet.listPayers()]);
-  return oldPayers
-    .map(formatPayer)
-    .map((name) => ({ name, hasNewCode: newPayers.some((payer) => payer.name === name) }));
-}
-
-function MoveBanner({ status: { moved, failure, isRunning } }: { status: MoveStatus }) {
-  const text = messages.value;
-  if (failure) {
-    return (
-      <>
-        <ResultBanner icon="warning" title={text.moveUnfinished} help={text.moveUnfinishedHelp} />
-        <FailureNotice failure={failure} />
-        <ActionButton
-          class={isRunning ? "button busy" : "button"}
-          label={text.retry}
-          onClick={() => wallet.forwardMoney()}
-        />
-      </>
-    );
-  }
-  if (!moved) return <ResultBanner icon="clock" title={text.moving} help={text.movingHelp} />;
-  if (moved === "0.00")
-    return <ResultBanner icon="warning" title={text.nothingMoved} help={text.nothingMovedHelp} />;
-  return <ResultBanner icon="check" title={text.formatMoved(formatAmount(moved))} help={text.movedHelp} />;
-}
-
-export function Moved({ status }: { status: MoveStatus }) {
-  const text = messages.value;
-  const { value: payers = [] } = useLoad(listOldPayers, status.moved);
-  return (
-    <Screen title={text.oldWallet}>
-      <div class="stack" aria-live="polite">
-        <MoveBanner status={status} />
-      </div>
-      <KeyProgress />
-      {payers.length > 0 && (
-        <section class="stack" aria-label={text.oldPayers}>
-          <h2>{text.oldPayers}</h2>
-          <p>{text.oldPayersHelp}</p>
-          <ul class="card">
-            {payers.map(({ name, hasNewCode }) => (
-              <li key={name}>
-                <ActionButton
-                  class="row link"
-                  label={
-                    <span class="description">
-                      <bdi>{name}</bdi>
-                      <small>{hasNewCode ? text.hasNewCode : text.needsNewCode}</small>
-                    </span>
-                  }
-                  onClick={() => showNewCode(name)}
-                />
-              </li>
-            ))}
-          </ul>
-        </section>
-      )}
-    </Screen>
-  );
-}
-
-/** Stays on the home screen until the money has moved and every payer has a new code. */
-export function MoveNotice() {
-  const [text, { move, hasMoved }] = [messages.value, walletState.value];
-  const { value: payers = [] } = useLoad(listOldPayers, move?.moved);
-  if (hasMoved) return <FailureNotice failure={{ code: "wallet_moved" }} />;
-  const waitingCount = payers.filter(({ hasNewCode }) => !hasNewCode).length;
-  if (!move || (!move.failure && waitingCount === 0)) return null;
-  return (
-    <div class="notice">
-      {move.failure ? text.moveUnfinishedHelp : text.formatWaitingPayers(waitingCount)}
-      <a class="action" href={formatRoute("moved")}>
-        {text.oldWallet}
-      </a>
-    </div>
-  );
 }

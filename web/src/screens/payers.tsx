@@ -1,12 +1,12 @@
 /** The standing requests of regular payers. */
 
 import { Field, Form, Loading, useLoad } from "../components/form";
-import { UnsavedNamesNotice } from "../components/notices";
+import { MovedElsewhereNotice, UnsavedNamesNotice } from "../components/notices";
 import { Screen } from "../components/screen";
 import { RequestQrCode, ShareButton } from "../components/share";
 import { formatPayer, messages } from "../language";
 import { formatRoute, pushRoute, replaceRoute } from "../router";
-import { wallet } from "../wallet/client";
+import { wallet, walletState } from "../wallet/client";
 import type { Overview } from "../wallet/types";
 import { ReceiveTabs } from "./sales";
 
@@ -23,6 +23,13 @@ export async function showNewCode(name: string): Promise<void> {
 export function Payers({ overview }: { overview: Overview }) {
   const text = messages.value;
   const { value: payers = [] } = useLoad(() => wallet.listPayers());
+  // Whoever has the old words can spend what these codes receive.
+  if (walletState.value.hasMoved)
+    return (
+      <Screen title={text.getPaid}>
+        <MovedElsewhereNotice />
+      </Screen>
+    );
   return (
     <Screen title={text.getPaid}>
       <ReceiveTabs />

@@ -3,8 +3,8 @@
 import { useEffect } from "preact/hooks";
 import { networkTimeMs } from "../clock";
 import { ActionButton, AmountFields, Form, Loading, useLoad } from "../components/form";
-import { ConnectionNotice, RepeatedPaymentNotice } from "../components/notices";
-import { Details, ResultBanner } from "../components/result";
+import { ConnectionNotice, RepeatedPaymentNotice, UpdateStatus } from "../components/notices";
+import { Details, ResultBanner, ReturnedBanner } from "../components/result";
 import { Screen } from "../components/screen";
 import { RequestQrCode, ShareButton } from "../components/share";
 import { formatAmount, formatTime, messages, normalizeAmount } from "../language";
@@ -37,10 +37,22 @@ function SalesTotal({ overview: { sales } }: { overview: Overview }) {
     <section class="card row" aria-label={text.salesToday}>
       <span class="description">
         {text.salesToday}
-        <small>{text.formatSaleCount(sales.count)}</small>
+        <small>
+          {text.formatSaleCount(sales.count)}
+          {sales.returned && ` · ${text.formatReturned(formatAmount(sales.returned))}`}
+        </small>
       </span>
       <b>{formatAmount(sales.total)}</b>
     </section>
+  );
+}
+
+/** The wallet watches only the invoice on the screen, so the payment of another one needs a sync. */
+function SalesAge({ overview }: { overview: Overview }) {
+  return (
+    <div class="age">
+      <UpdateStatus overview={overview} />
+    </div>
   );
 }
 
@@ -60,11 +72,15 @@ function hasExpired({ status, expires_at_ms }: Invoice): boolean {
 
 function UnpaidInvoices({ overview }: { overview: Overview }) {
   const text = messages.value;
-  const { value: invoices = [] } = useLoad(() => wallet.listUnpaidInvoices(), overview.entries[0]?.sequence);
+  const { value: invoices = [] } = useLoad(
+    () => wallet.listUnpaidInvoices(),
+    `${overview.sales.count} ${overview.syncedAtMs}`,
+  );
   if (invoices.length === 0) return null;
   return (
     <section class="stack" aria-label={text.unpaidInvoices}>
       <h2>{text.unpaidInvoices}</h2>
+      <p class="hint">{text.unpaidInvoicesHelp}</p>
       <ul class="card">
         {invoices.map((invoice) => (
           <li key={invoice.id}>
@@ -103,12 +119,14 @@ export function Sell({ overview }: { overview: Overview }) {
         </label>
       </Form>
       <SalesTotal overview={overview} />
+      <SalesAge overview={overview} />
+      <ConnectionNotice />
       <UnpaidInvoices overview={overview} />
     </Screen>
   );
 }
 
-function InvoiceStatus({ invoice }: { invoice: Invoice }) {
+function InvoiceStatus({ invoice, overview }: { invoice: Invoice; overview: Overview }) {
   const text = messages.value;
   const receivedText = text.formatReceived(formatAmount(invoice.received));
   if (invoice.outcome === "paid") {
@@ -116,6 +134,10 @@ function InvoiceStatus({ invoice }: { invoice: Invoice }) {
       const title = text.formatPaidTimes(invoice.payment_count);
       return <ResultBanner icon="warning" title={title} help={`${receivedText} ${text.paidAgainHelp}`} />;
     }
+    const sale = overview.entries.find(
+      ({ receipt, returned }) => returned && receipt === invoice.receipts[0],
+    );
+    if (sale?.returned) return <ReturnedBanner amount={sale.returned} />;
     const helpByStatus: Record<string, string> = { paid_late: text.paidLateHelp, overpaid: receivedText };
     return (
       <ResultBanner icon="check" title={text.paid} help={helpByStatus[invoice.status] ?? text.paidHelp} />
@@ -159,12 +181,13 @@ function WatchedInvoice({ invoice, overview }: { invoice: Invoice; overview: Ove
       </div>
       <ConnectionNotice progress={isWatched ? walletState.value.changeCount : undefined} />
       <div class="stack" aria-live="polite">
-        <InvoiceStatus invoice={invoice} />
+        <InvoiceStatus invoice={invoice} overview={overview} />
       </div>
       {invoice.receipts.length > 0 && (
         <Details rows={[[messages.value.receipt, invoice.receipts.join(" ")]]} />
       )}
       <SalesTotal overview={overview} />
+      <SalesAge overview={overview} />
       <ActionButton
         class="button primary bottom"
         label={messages.value.nextSale}

@@ -16,6 +16,8 @@ export const wallet = wrap<WalletWorker>(worker);
 export const walletState = signal<WalletState>({});
 export const isOnline = signal(navigator.onLine);
 export const isVisible = signal(!document.hidden);
+/** Whether the browser may delete the wallet's data by itself. */
+export const isStorageEvictable = signal(false);
 /** Announces that a tab has removed the wallet. */
 const removalChannel = new BroadcastChannel("wallet-removal");
 let hiddenAtMs = Date.now();
@@ -25,7 +27,14 @@ function updateState(update: WalletState): void {
     worker.terminate();
     stopWorkers("prover");
   }
+  if (update.overview && !walletState.value.overview) void requestPersistentStorage();
   walletState.value = { ...walletState.value, ...update };
+}
+
+/** Browsers decide by the use of the site so far, so each start asks again. */
+async function requestPersistentStorage(): Promise<void> {
+  isStorageEvictable.value = !(await navigator.storage?.persisted().catch(() => false));
+  if (await navigator.storage?.persist().catch(() => false)) isStorageEvictable.value = false;
 }
 
 export function reportFatalError(error: unknown): void {

@@ -16,17 +16,23 @@ export class Forwarder {
     if (oldWallets.length === 0 || this.status.isRunning) return;
     const earlierAmount = this.status.moved;
     this.updateStatus({ isRunning: true });
-    let failure: MoveStatus["failure"];
+    await this.updateSummary(successor);
+    let [moved, failure]: [MoveStatus["moved"], MoveStatus["failure"]] = [earlierAmount, undefined];
     for (const oldWallet of oldWallets.toReversed()) {
       try {
-        const { moved } = await oldWallet.continueMove(successor);
-        if (oldWallet === oldWallets.at(-1)) this.updateStatus({ moved });
+        const report = await oldWallet.continueMove(successor);
+        if (oldWallet === oldWallets.at(-1)) moved = report.moved;
       } catch (error) {
         failure ??= convertToFailure(error);
       }
     }
-    this.updateStatus({ isRunning: false, failure });
-    if (this.status.moved !== earlierAmount) this.onForwarded();
+    // One update, so that the page never has the result without what other devices have taken.
+    this.updateStatus({ isRunning: false, moved, failure, summary: await successor.summarizeOldWallets() });
+    if (moved !== earlierAmount) this.onForwarded();
+  }
+
+  async updateSummary(successor: WebWallet): Promise<void> {
+    this.updateStatus({ summary: await successor.summarizeOldWallets() });
   }
 
   private updateStatus(update: Partial<MoveStatus>): void {

@@ -8,7 +8,7 @@ const RETRY_EPOCH_COUNT = 5;
 
 export class SyncSchedule {
   private isVisible = true;
-  private wakeSignal = Promise.withResolvers<void>();
+  private endWait = () => {};
 
   constructor(
     private readonly getWallet: () => WebWallet,
@@ -17,7 +17,7 @@ export class SyncSchedule {
   ) {}
 
   requestSync(): void {
-    this.wakeSignal.resolve();
+    this.endWait();
   }
 
   setVisible(isVisible: boolean): void {
@@ -27,11 +27,13 @@ export class SyncSchedule {
 
   async runForever(): Promise<never> {
     for (;;) {
-      this.wakeSignal = Promise.withResolvers();
+      const wait = new Promise<void>((resolve) => {
+        this.endWait = resolve;
+      });
       const isSynced = this.isVisible && (await this.runSync());
       const epochCount = isSynced ? SYNC_INTERVAL_EPOCH_COUNT : RETRY_EPOCH_COUNT;
-      const timer = setTimeout(this.wakeSignal.resolve, epochCount * this.getWallet().epochMs);
-      await this.wakeSignal.promise;
+      const timer = setTimeout(this.endWait, epochCount * this.getWallet().epochMs);
+      await wait;
       clearTimeout(timer);
     }
   }
@@ -39,8 +41,10 @@ export class SyncSchedule {
   /** Tells whether the wallet is current. */
   private async runSync(): Promise<boolean> {
     this.report({ isSyncing: true });
+    const wallet = this.getWallet();
+    const initialByteCount = wallet.receivedByteCount;
     try {
-      const isStale = await this.getWallet().sync();
+      const isStale = await wallet.sync();
       this.report({ isSyncing: false, connection: isStale ? "stale" : "current", syncFailure: undefined });
       this.onSynced();
       return !isStale;
@@ -49,7 +53,8 @@ export class SyncSchedule {
       // Rule WALLET-4: the page must stop showing the stored balance and payments.
       if (failure.code === "history_conflict") this.report({ fatalFailure: failure });
       const syncFailure = failure.code === "gateways_failed" ? undefined : failure;
-      this.report({ isSyncing: false, connection: "offline", syncFailure });
+      const connection = wallet.receivedByteCount > initialByteCount ? "degraded" : "unreachable";
+      this.report({ isSyncing: false, connection, syncFailure });
       return false;
     }
   }

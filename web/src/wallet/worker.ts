@@ -23,6 +23,7 @@ import {
   type Entry,
   type Failure,
   type Invoice,
+  type OldPayer,
   type Overview,
   type PayeeTerms,
   type Payer,
@@ -115,7 +116,7 @@ function preloadProvingKey(): void {
 }
 
 function forwardMoney(): void {
-  void forwarder.forwardMoney(oldWallets, wallet);
+  forwarder.forwardMoney(oldWallets, wallet).catch(stopWallet);
 }
 
 async function handleSync(): Promise<void> {
@@ -127,6 +128,7 @@ async function handleSync(): Promise<void> {
 /** Makes the last of `wallets` the one that the page shows. */
 async function selectWallet(wallets: WebWallet[]): Promise<void> {
   [oldWallets, wallet] = [wallets.slice(0, -1), wallets.at(-1) as WebWallet];
+  for (const oldWallet of oldWallets) wallet.addOldWallet(oldWallet);
   [watch, invoiceId] = [new InvoiceWatch(wallet), undefined];
   const ownForwarder = new Forwarder(
     (move) => forwarder === ownForwarder && report({ move }),
@@ -148,7 +150,7 @@ async function startWallet(wallets: WebWallet[]): Promise<void> {
     () => void handleSync().catch(stopWallet),
   );
   preloadProvingKey();
-  void schedule.runForever();
+  schedule.runForever().catch(stopWallet);
 }
 
 async function openWallets(key: Uint8Array, networkText?: string): Promise<WebWallet[]> {
@@ -185,7 +187,7 @@ const api = {
   async storeWallet(passphrase: string): Promise<void> {
     const key = await deriveKey(passphrase);
     if ((await claimRecords()).length > 0) return stopWallet({ code: "other_tab" });
-    await startWallet([await draft.store(createHost(0), prover, key)]);
+    await startWallet([await draft.store(createHost(0), prover, key)]).catch(stopWallet);
     draft.free();
   },
 
@@ -197,7 +199,7 @@ const api = {
       await opening.catch((error) =>
         error?.code === "history_conflict" ? stopWallet(error) : Promise.reject(error),
       ),
-    );
+    ).catch(stopWallet);
   },
 
   async changePassphrase(oldPassphrase: string, newPassphrase: string): Promise<void> {
@@ -205,12 +207,14 @@ const api = {
     const [key, wallets] = [await deriveKey(newPassphrase), [...oldWallets, wallet]];
     // All generations change in one transaction.
     const writes: Parameters<typeof writeRecords> = [];
-    const { promise, resolve } = Promise.withResolvers<void>();
+    let startWrite: () => void;
+    const write = new Promise<void>((resolve) => {
+      startWrite = resolve;
+    }).then(() => writeRecords(...writes).catch(stopWallet));
     const createWriter = (generation: number) => ({
       writeRecords(records: Map<number, Uint8Array>): Promise<void> {
-        if (writes.push([generation, records]) === wallets.length)
-          resolve(writeRecords(...writes).catch(stopWallet));
-        return promise;
+        if (writes.push([generation, records]) === wallets.length) startWrite();
+        return write;
       },
     });
     await Promise.all(wallets.map((each, generation) => each.replaceVaultKey(key, createWriter(generation))));
@@ -232,7 +236,12 @@ const api = {
   },
 
   forwardMoney,
-  listOldPayers: async (): Promise<Payer[]> => (await oldWallets.at(-1)?.listPayers()) ?? [],
+  closeIncompleteMoves: () => wallet.closeIncompleteMoves(),
+
+  async nameOldPayer({ generation, uri }: OldPayer, name: string): Promise<void> {
+    await oldWallets[generation]?.namePayer(uri, name);
+    await forwarder.updateSummary(wallet);
+  },
 
   /** Includes the invoice `id` in every later state. */
   async selectInvoice(id: string): Promise<void> {
@@ -240,11 +249,14 @@ const api = {
     invoiceId = id;
   },
 
-  /** Fails unless `text` is a proof or a claim code, whose check may still fail, or a valid request or address. */
+  /** Fails unless `text` is a proof, whose check may still fail, or a valid claim code, request or address. */
   classifyCode(text: string): "payee" | "proof" | "claim" {
     if (text.startsWith("snproof1")) return "proof";
     if (!schedule) throw { code: "invalid_proof" } satisfies Failure;
-    if (text.startsWith("snclaim1")) return "claim";
+    if (text.startsWith("snclaim1")) {
+      wallet.checkClaim(text);
+      return "claim";
+    }
     wallet.parsePayee(text);
     return "payee";
   },

@@ -30,7 +30,7 @@ use shardnote_wallet_core::{
 pub use self::{
     code::{ClaimCode, ClaimSetId},
     funding::{ApprovedFunding, FundingPlan, FundingSummary},
-    redemption::{Reclamation, Redemption},
+    redemption::{REDEMPTION_MEMO, Reclamation, Redemption},
     report::{ClaimEntry, ClaimReport, ClaimStatus, ClaimTotal},
     rows::{CheckedRows, ClaimRow, check_rows},
 };

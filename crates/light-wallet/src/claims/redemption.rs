@@ -21,7 +21,8 @@ use utoipa::ToSchema;
 use super::{ClaimCode, ClaimEntry, ClaimSetId, ClaimStatus, Claims};
 use crate::{LightBackend, ReadMethod, check_operator_count, initialize_store};
 
-const REDEMPTION_MEMO: &str = "Claim code";
+/// The memo of the payment that empties a code.
+pub const REDEMPTION_MEMO: &str = "Claim code";
 /// A round waits for another device's attempt, or loses to one.
 const MAX_ROUND_COUNT: usize = 8;
 /// A reclamation mostly waits for the network, so each core has this many.

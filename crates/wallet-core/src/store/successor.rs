@@ -52,7 +52,7 @@ impl MoveState {
     }
 
     /// Returns `None` unless `id` is that of a transaction of a move.
-    pub(crate) fn from_payment_id(account: &Account, id: &PaymentId) -> Option<Self> {
+    pub fn from_payment_id(account: &Account, id: &PaymentId) -> Option<Self> {
         let id = id.to_string();
         let bytes = hex::decode(id.strip_prefix(&derive_move_prefix(account))?).ok()?;
         let (state, _): (Self, IdNonce) = decode(&bytes).ok()?;
