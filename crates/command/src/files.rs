@@ -9,6 +9,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use serde::{Serialize, de::DeserializeOwned};
+use shardnote_api::directories::create_durable_directory;
 use shardnote_protocol::network::Network;
 use tempfile::TempPath;
 use zeroize::Zeroizing;
@@ -91,7 +92,8 @@ pub fn create_empty_directory(directory: &Path, allowed_names: &[&str]) -> Resul
 }
 
 pub fn create_directory(directory: &Path) -> Result<()> {
-    fs::create_dir_all(directory).with_context(|| format!("cannot create {directory:?}"))
+    create_durable_directory(directory, 0o777)
+        .with_context(|| format!("cannot create {directory:?}"))
 }
 
 pub fn read_text(path: &Path) -> Result<String> {

@@ -1,20 +1,17 @@
 //! Creates files and directories that only their owner can access.
 
 use std::{
-    fs::{DirBuilder, File, OpenOptions},
-    os::unix::fs::{DirBuilderExt, OpenOptionsExt},
+    fs::{File, OpenOptions},
+    os::unix::fs::OpenOptionsExt,
     path::Path,
 };
 
+use shardnote_api::directories::create_durable_directory;
 use shardnote_wallet_core::error::{Result, WalletError};
 
 /// Creates `directory` and its missing parents.
 pub(crate) fn create_private_directory(directory: &Path) -> Result<()> {
-    DirBuilder::new()
-        .recursive(true)
-        .mode(0o700)
-        .create(directory)
-        .map_err(WalletError::from_path(directory))
+    create_durable_directory(directory, 0o700).map_err(WalletError::from_path(directory))
 }
 
 /// Opens `path`, and creates it if it is missing.

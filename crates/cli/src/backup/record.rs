@@ -1,9 +1,10 @@
 //! `shardnote backup`: writes increments, and snapshots beside them.
 
+mod maintenance;
+
 use std::{
     collections::BTreeMap,
     net::SocketAddr,
-    panic::{AssertUnwindSafe, catch_unwind},
     path::PathBuf,
     sync::{
         Arc,
@@ -13,7 +14,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, ensure};
 use axum::{Router, http::header::CONTENT_TYPE, routing::get};
 use clap::Args;
 use prometheus_client::{encoding::text::encode, metrics::gauge::ConstGauge, registry::Registry};
@@ -36,10 +37,7 @@ use shardnote_protocol::{chain::ChainId, committee_tracker::CommitteeTracker, ne
 use tokio::{net::TcpListener, task::spawn_blocking};
 
 use super::{
-    LocalSource, describe_manifest,
-    gateways::{BlockingGateway, save_proving_keys},
-    open_backup,
-    scrub::Scrubber,
+    LocalSource, describe_manifest, gateways::BlockingGateway, open_backup, scrub::Scrubber,
 };
 use crate::connection::Connection;
 
@@ -50,10 +48,6 @@ const INCREMENT_INTERVAL: Duration = Duration::from_secs(3);
 const ROUND_TIMEOUT: Duration = Duration::from_millis(1500);
 /// The least time between two warnings about gateways.
 const WARNING_INTERVAL: Duration = Duration::from_secs(60);
-/// The pause between two updates of the snapshots, and between two passes over the increments.
-const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(60);
-/// A pass over the increments works for a twentieth of the time.
-const SCRUB_PAUSE_FACTOR: u32 = 19;
 /// How long a backup without `--follow` waits for its restore points to advance.
 const STALL_TIMEOUT_EPOCH_COUNT: u32 = 15;
 /// Replaces that timeout while a gateway is sending blocks.
@@ -197,20 +191,6 @@ impl BackupJob {
         open_backup(self.directory.clone(), &network, None)
     }
 
-    /// Repairs the increments back to the restore time `min_time_ms`.
-    fn scrub_increments(&self, min_time_ms: u64, pause_factor: u32) -> Result<()> {
-        let network = read_network(&self.directory.get_network_path())?;
-        let committees = CommitteeTracker::new(network.genesis.clone(), &network.key_changes);
-        let backup = Backup::open(
-            self.directory.clone(),
-            &committees,
-            None,
-            get_unix_time_ms(),
-        )?;
-        let sources = self.open_sources(&network, &committees)?;
-        (self.scrubber).run_pass(&backup, &sources, min_time_ms, pause_factor)
-    }
-
     /// A backup without `--follow` succeeds only if all its increments are intact.
     fn record_once(&self, recorder: &mut Recorder) -> Result<Manifest> {
         match self.source_directories.is_empty() {
@@ -253,18 +233,6 @@ impl BackupJob {
             }
         }
         Ok(())
-    }
-
-    fn update_snapshots(&self) -> Result<()> {
-        let key_result = save_proving_keys(&self.directory.0, &self.network, &self.connection);
-        let backup = self.open_backup()?;
-        // One failure must not keep the other chains from their snapshots.
-        let chains = backup.manifest().chains.keys();
-        let results = Vec::from_iter(
-            chains.map(|&chain| backup.update_snapshot(chain, self.snapshot_interval_ms)),
-        );
-        results.into_iter().collect::<Result<(), _>>()?;
-        key_result
     }
 
     /// Writes increments until the restore points include every block that the gateways had at the start.
@@ -384,35 +352,6 @@ impl BackupJob {
         })
     }
 
-    /// A snapshot executes a day of blocks, and a pass reads all increments, so neither may delay a new
-    /// increment. The increments that the next snapshot needs have a pass of their own.
-    fn start_maintenance(self: &Arc<Self>) {
-        self.repeat_task("update the snapshots", |job| {
-            let result = catch_panic(|| job.update_snapshots());
-            (job.has_snapshot_failure).store(result.is_err(), Ordering::Relaxed);
-            result
-        });
-        self.repeat_task("check the recent increments", |job| {
-            let min_time_ms = get_unix_time_ms().saturating_sub(job.snapshot_interval_ms);
-            catch_panic(|| job.scrub_increments(min_time_ms, SCRUB_PAUSE_FACTOR))
-        });
-        self.repeat_task("check all increments", |job| {
-            catch_panic(|| job.scrub_increments(0, SCRUB_PAUSE_FACTOR))
-        });
-    }
-
-    fn repeat_task(self: &Arc<Self>, action: &'static str, run_task: fn(&Self) -> Result<()>) {
-        let job = self.clone();
-        spawn_blocking(move || {
-            loop {
-                if let Err(error) = run_task(&job) {
-                    tracing::error!("cannot {action}: {error:#}");
-                }
-                thread::sleep(MAINTENANCE_INTERVAL);
-            }
-        });
-    }
-
     fn encode_metrics(&self) -> String {
         let restore_time_ms = self.restore_time_ms.load(Ordering::Relaxed);
         let intact_time_ms = self.scrubber.get_intact_time_ms().unwrap_or(u64::MAX);
@@ -432,10 +371,4 @@ impl BackupJob {
         encode(&mut text, &registry).expect("writing to a String cannot fail");
         text
     }
-}
-
-/// A panic must not end a repeated task unnoticed.
-fn catch_panic(run_task: impl FnOnce() -> Result<()>) -> Result<()> {
-    catch_unwind(AssertUnwindSafe(run_task))
-        .unwrap_or_else(|_| Err(anyhow!("the task has panicked")))
 }
