@@ -97,6 +97,8 @@ pub(crate) struct Downloader<'a> {
     tip_times: Vec<Option<Instant>>,
     /// The most recent one that a source has proved.
     newest_tip: Option<Header>,
+    /// Whether the last request for blocks had no answer, so that one for the tip would wait as long.
+    is_unreachable: bool,
     get_time_ms: &'a (dyn Fn() -> u64 + Sync),
 }
 
@@ -117,6 +119,7 @@ impl<'a> Downloader<'a> {
             failures: vec![None; sources.len()],
             tip_times: vec![None; sources.len()],
             newest_tip: None,
+            is_unreachable: false,
             get_time_ms,
         }
     }
@@ -138,7 +141,7 @@ impl<'a> Downloader<'a> {
     /// Returns the tip of the source that [`Self::poll_blocks`] has asked last, unless it was asked for that recently.
     pub fn poll_tip(&mut self, head: &Header) -> Option<Header> {
         let time = &mut self.tip_times[self.source_index];
-        if time.is_some_and(|time| time.elapsed() < TIP_INTERVAL) {
+        if self.is_unreachable || time.is_some_and(|time| time.elapsed() < TIP_INTERVAL) {
             return None;
         }
         *time = Some(Instant::now());
@@ -222,7 +225,7 @@ impl<'a> Downloader<'a> {
 
     /// Refuses the blocks of a branch that the branch of `head` or of the newest tip has replaced, which are no violation.
     fn request_blocks(
-        &self,
+        &mut self,
         source: &dyn BlockSource,
         head: &Header,
         start_height: u64,
@@ -242,13 +245,15 @@ impl<'a> Downloader<'a> {
     /// Rules CERT-1 to CERT-4, SEAT-4 to SEAT-6, PRUNE-1 and PRUNE-2. A forged segment is
     /// the source's fault, not the chain's.
     fn fetch_certified_blocks(
-        &self,
+        &mut self,
         source: &dyn BlockSource,
         committees: &CommitteeTracker,
         start_height: u64,
         wait: Duration,
     ) -> Result<Vec<Block>, String> {
-        let segment = (source.fetch_blocks(self.chain, start_height, wait))
+        let response = source.fetch_blocks(self.chain, start_height, wait);
+        self.is_unreachable = matches!(response, Err(ApiError::Unreachable { .. }));
+        let segment = response
             .map_err(|error| error.to_string())?
             .ok_or(NO_LATER_BLOCK)?;
         // Sources go on pruning during the audit.

@@ -513,3 +513,22 @@ fn a_restore_point_has_no_batch_whose_seal_the_backup_lacks() {
     test.skip_seal_delay();
     assert_eq!(get_height(test.record_ledger()), sealed_height + 3);
 }
+
+/// Trigger: The root seals a payment more than 3 epochs late, and every disk is lost before the next increment.
+/// Effect: The restore refunds that settled payment, whose block `backup verify` lists as unsealed
+#[test]
+#[should_panic(expected = "the restore point has a settled payment without its seal")]
+fn a_restore_point_has_no_batch_whose_late_seal_the_backup_lacks() {
+    let mut test = TestBackup::new();
+    test.save_payment();
+    test.skip_seal_delay();
+    let manifest = test.record_ledger();
+    test.ledger.advance_epoch(&[]);
+    let seal = test.ledger.chains[&ChainId::Root].blocks.last().unwrap();
+    let decision = &seal.body.root_contents().unwrap().decisions[0];
+    assert!(decision.accept_mask.accepts(ShardId(1)));
+    assert!(
+        manifest.chains[&SHARD].restore_point.height < decision.batch.height,
+        "the restore point has a settled payment without its seal"
+    );
+}

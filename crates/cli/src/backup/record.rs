@@ -327,8 +327,11 @@ impl BackupJob {
                     .manifest()
                     .into_iter()
                     .flat_map(|manifest| manifest.chains.keys());
-                let missing_tip = (chains
-                    .find(|chain| !round.is_truncated && !round.current_chains.contains(chain)))
+                let missing_tip = (chains.find(|chain| {
+                    !round.is_truncated
+                        && !round.has_open_offer
+                        && !round.current_chains.contains(chain)
+                }))
                 .map(|chain| format!("none has supplied its newest block of chain={chain}"));
                 if let Some(failure) = round.failures.first().or(missing_tip.as_ref())
                     && warning_time.is_none_or(|time| time.elapsed() >= WARNING_INTERVAL)
