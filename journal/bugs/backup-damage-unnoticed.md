@@ -12,6 +12,6 @@ because it needs a new format and does not help with a lost file.
 
 `backup verify` also called an intact backup damaged when its own work directory was full. That is now an error of the command.
 
-**Tests.** `crates/backup/tests/backup/repair.rs` and `a_backup_of_version_6_verifies_restores_and_continues`.
+**Tests.** `crates/backup/tests/backup/repair.rs` and `a_backup_of_version_6_verifies_restores_and_continues`. The full work directory has none.
 
 **Cost.** Two threads that each read for a twentieth of the time. A `backup` without `--follow` reads all increments once.

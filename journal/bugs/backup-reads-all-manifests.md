@@ -10,4 +10,10 @@ increments in one pass for all chains.
 
 **Test.** `an_execution_without_history_reads_no_increment_before_its_snapshot`.
 
-**Cost.** None. A restore and `verify` still read each increment once, because they copy or check the whole history.
+**Cost.** None. A restore and `verify` still read each increment once, because they copy or check the whole history. One run on a busy
+machine, with 5 idle chains and the files in memory, gave these times. A month's 864,000 increments were not measured.
+
+| Increments | Snapshots of all chains, 100 increments after the last | Check of all files | Restore of one shard |
+|---|---|---|---|
+| 1,000 | 0.44 s | 1.8 s | 0.41 s |
+| 10,000 | 0.15 s | 11.6 s | 3.2 s |
