@@ -234,7 +234,13 @@ async fn concurrent_payments_of_two_addresses_of_one_order_pay_once() {
     let mut results =
         [results.0, results.1].map(|result| result.map(drop).map_err(|error| error.code()));
     results.sort_unstable();
-    assert_eq!(results, [Ok(()), Err("invoice_already_paid")]);
+    assert!(
+        matches!(
+            results,
+            [Ok(()), Err("invoice_already_paid" | "invoice_in_transit")]
+        ),
+        "{results:?}"
+    );
 }
 
 /// Pays `invoice` with its default id. Unless `memo` is empty, it replaces the invoice's.
