@@ -220,14 +220,17 @@ async fn memo_from_a_holder_of_the_viewing_key_restricts_nothing() {
         let world = World::start().await;
         let wallet = world.create_funded_wallet_of(kind, 100).await;
         let (attacker, tag) = (world.create_funded_wallet_of(kind, 100).await, [1, 2, 3, 4]);
-        for context in ["shardnote 4 forwarding memo", "shardnote 5 forwarding memo"] {
-            let mac = derive_secret::<8>(context, &[&wallet.viewing_key().outgoing_key, &tag]);
+        let [old_mac, new_mac] = [4, 5].map(|version| {
+            let context = format!("shardnote {version} forwarding memo");
+            let mac = derive_secret::<8>(&context, &[&wallet.viewing_key().outgoing_key, &tag]);
+            format!("{:016x}", u64::from_be_bytes(*mac))
+        });
+        for macs in [old_mac.clone(), old_mac + &new_mac] {
             let mut output = wallet
                 .issue_request(RequestKind::Standing)
                 .await
                 .plan_output(1);
-            let mac = u64::from_be_bytes(*mac);
-            output.memo = format!("From your old wallet 01020304{mac:016x}")
+            output.memo = format!("From your old wallet 01020304{macs}")
                 .parse()
                 .unwrap();
             let request = PaymentRequest::new(Operation::Private(vec![output]));
