@@ -472,3 +472,27 @@ async fn move_hands_over_the_id_of_a_payment_that_wins_its_only_note() {
         "inherited_id"
     );
 }
+
+/// Only a transaction tells the old wallet's copies of a move, so `move` fails without a fee.
+///
+/// Trigger: A `move` fails because the old wallet has no money beyond a fee, and both wallets are then used.
+/// Effect: They are independent, so each pays the same id.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "both wallets have paid the id")]
+async fn wallets_of_a_move_without_a_fee_pay_an_id_once() {
+    let world = World::start().await;
+    let (old, new) = (
+        world.create_wallet().await,
+        world.create_funded_wallet(100).await,
+    );
+    let (request, member) = (
+        old.issue_request(RequestKind::Standing).await,
+        world.create_payee(HOME_SHARD),
+    );
+    start_move(&old, &new).await;
+    assert!(!continue_move(&old, &new).await.has_moved);
+    assert_eq!(try_payment(&new, "rent", &member).await, "settled");
+    world.pay_request(&request, 100).await;
+    let result = try_payment(&old, "rent", &member).await;
+    assert_ne!(result, "settled", "both wallets have paid the id");
+}
