@@ -20,6 +20,10 @@ use std::{
     time::{Duration, SystemTime},
 };
 
+/// An announcement counts for this many of the shortest intervals, which is 3 epochs. A peer repeats it in
+/// each epoch, and sends nothing once its operator has taken the committee's only change back.
+const ANNOUNCEMENT_LIFETIME_INTERVAL_COUNT: u32 = 6;
+
 /// The state of the exchange with each peer, for each chain.
 pub(in crate::recovery) struct KeyChangeExchange {
     own_chain: ChainId,
@@ -29,6 +33,7 @@ pub(in crate::recovery) struct KeyChangeExchange {
 #[derive(Default)]
 struct PeerState {
     announcement: Option<Announcement>,
+    announcement_expiry: Option<SystemTime>,
     /// The change after which the peer's next page starts.
     cursor: Option<ChangeId>,
     expects_page: bool,
@@ -75,6 +80,8 @@ impl KeyChangeExchange {
             }
             KeyChangeMessage::Announcement(announcement) => {
                 state.announcement = Some(announcement);
+                state.announcement_expiry =
+                    Some(now + min_interval * ANNOUNCEMENT_LIFETIME_INTERVAL_COUNT);
                 if !committees.has_change(chain, announcement.last_change) {
                     take_permit(&mut state.next_request_time)?;
                     state.cursor = state.cursor.max(committees.get_fixed_change(chain));
@@ -95,7 +102,7 @@ impl KeyChangeExchange {
             }
         }
         let announcement = state.announcement?;
-        if let Err(error) = self.count_announcements(committees, (peer, chain), announcement) {
+        if let Err(error) = self.count_announcements(committees, (peer, chain), announcement, now) {
             tracing::warn!(%chain, %error, "cannot adopt an announced key change");
         }
         None
@@ -107,10 +114,12 @@ impl KeyChangeExchange {
         committees: &CommitteeTracker,
         (peer, chain): (PeerId, ChainId),
         announcement: Announcement,
+        now: SystemTime,
     ) -> Result<(), CertificateError> {
         let count_peers = |id, select: fn(&Announcement) -> Option<ChangeId>| {
             (self.states.iter())
                 .filter(|((other, subject), _)| other.chain == peer.chain && *subject == chain)
+                .filter(|(_, state)| state.announcement_expiry >= Some(now))
                 .filter_map(|(_, state)| select(state.announcement.as_ref()?))
                 .filter(|announced| committees.includes_change(chain, *announced, id))
                 .count()
@@ -233,6 +242,22 @@ mod tests {
                 );
             }
         }
+    }
+
+    /// Rule SEAT-3. Nodes 1 to 3 have started with the change, and then without it.
+    #[test]
+    fn announcements_that_have_ended_do_not_count() {
+        let mut network = TestNetwork::new(0, 1, 1);
+        let mut node = TestNode::new(&network);
+        let change = network.replace_key(CHAIN, 0, [1; 32]);
+        let id = change.compute_id(None);
+        node.0.add_candidates(CHAIN, None, &[change]).unwrap();
+        for (index, time_s) in [(1, 0), (2, 0), (3, 0), (4, 7), (1, 8), (2, 8)] {
+            node.deliver(index, time_s, announce_change(id, false));
+            assert_eq!(node.0.get_last_change(CHAIN), None, "index={index}");
+        }
+        node.deliver(3, 8, announce_change(id, false));
+        assert_eq!(node.0.get_last_change(CHAIN), Some(id));
     }
 
     #[test]
