@@ -28,6 +28,8 @@ pub struct PeerReport {
     /// Whether the peer can serve a snapshot.
     pub has_state: bool,
     pub has_full_history: bool,
+    /// Whether the two clocks differ so much that neither node votes for the other's blocks.
+    pub has_distant_clock: bool,
 }
 
 /// One [`PeerReport`] for each other member of the committee.
@@ -53,6 +55,7 @@ impl PeerTable {
             is_voting: false,
             has_state: false,
             has_full_history: false,
+            has_distant_clock: false,
         };
         Self(Watch::new(Contents {
             tip: Tip::default(),

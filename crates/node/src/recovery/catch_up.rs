@@ -93,7 +93,7 @@ impl<E: Runtime> Recovery<E> {
     }
 
     /// Returns the reports of the peers that answer polls.
-    fn list_current_reports(&self) -> Vec<PeerReport> {
+    pub(super) fn list_current_reports(&self) -> Vec<PeerReport> {
         let min_time = self.context.current() - self.replica.timeouts().poll_sample_lifetime;
         let mut reports = self.replica.peers.list_peers();
         reports.retain(|report| report.reply_time > Some(min_time));
@@ -118,7 +118,7 @@ impl<E: Runtime> Recovery<E> {
 
     /// Returns how far the peers are ahead. Until the head reaches `withheld_height`, that needs 4 of
     /// them: while this node does not vote, faulty peers can finalize further blocks among themselves.
-    fn get_lag(&self, withheld_height: u64) -> u64 {
+    pub(super) fn get_lag(&self, withheld_height: u64) -> u64 {
         let mut heights =
             Vec::from_iter(self.list_source_heights().iter().map(|(_, height)| *height));
         heights.sort_unstable_by(|a, b| b.cmp(a));

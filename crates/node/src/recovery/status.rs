@@ -173,7 +173,14 @@ impl<E: Runtime> Recovery<E> {
         replica
             .peers
             .set_process_id(peer, status.process_ids[usize::from(peer.index)]);
+        let offset = Duration::from_millis(
+            status
+                .time_ms
+                .abs_diff(self.context.current().epoch_millis()),
+        );
+        let has_distant_clock = offset > replica.timeouts().max_timestamp_lag + round_trip;
         replica.peers.update_report(peer, |report| {
+            report.has_distant_clock = has_distant_clock;
             (report.reply_time, report.pending_since) = (Some(self.context.current()), None);
             (report.height, report.is_voting) = (status.height, status.is_voting);
             (report.has_state, report.has_full_history) =

@@ -164,3 +164,23 @@ fn settles_in_time_with_opposite_clock_errors() {
 fn settles_in_time_with_opposite_clock_errors_at_the_limit() {
     assert_settlement_with_opposite_errors(490);
 }
+
+/// Rule LOG-9. In the first row, 3 nodes are down beside the one with the wrong clock.
+#[test]
+fn a_stall_by_wrong_clocks_does_not_fill_the_logs() {
+    for (wrong_count, running_count) in [(1, 7), (4, 10)] {
+        run_standard_network(&[SHARD], async |network| {
+            let peers = list_nodes(&[SHARD]);
+            network.cluster.crash_nodes(&peers[running_count..]).await;
+            reboot_with_error(network, &peers[..wrong_count], -3_600_000).await;
+            let log = network.cluster.disks[&peers[6]].log.clone();
+            network.sleep(90_000).await;
+            let (height, sync_count) = (network.get_header(SHARD).height, log.sync_count());
+            network.sleep(60_000).await;
+            assert_eq!(log.sync_count(), sync_count, "wrong_count={wrong_count}");
+            reboot_with_error(network, &peers[..wrong_count], 0).await;
+            let has_resumed = |network: &Network| network.get_header(SHARD).height > height;
+            network.wait_until(20_000, has_resumed).await;
+        });
+    }
+}
