@@ -1,6 +1,7 @@
 //! `shardnote config`: changes a running network with the approval of 7 seats of the root.
 
 mod changes;
+mod proposal;
 
 use std::{
     path::{Path, PathBuf},
@@ -19,14 +20,14 @@ use shardnote_command::{
     output::Report,
 };
 use shardnote_protocol::{
-    chain::ChainId,
-    configuration::{ApprovedConfiguration, Configuration, MAX_APPROVAL_LIFETIME_MS},
-    genesis::QUORUM_SIZE,
-    network::Network,
-    signature::SigningKey,
+    chain::ChainId, configuration::MAX_APPROVAL_LIFETIME_MS, genesis::QUORUM_SIZE,
+    network::Network, signature::SigningKey,
 };
 
-use self::changes::{ChangeArguments, describe_changes};
+use self::{
+    changes::{ChangeArguments, describe_changes},
+    proposal::Proposal,
+};
 use crate::{approval::confirm_approval, recovery::format_time};
 
 const MAX_LIFETIME_HOUR_COUNT: u64 = MAX_APPROVAL_LIFETIME_MS / 3_600_000;
@@ -142,7 +143,10 @@ impl Files {
         root.fetch_configurations().await?;
         let changes = arguments.list_changes(&network)?;
         let lifetime = Duration::from_hours(lifetime_hour_count);
-        let proposal = root.propose_configuration(changes, lifetime).await?;
+        let proposal = Proposal {
+            approved: root.propose_configuration(changes, lifetime).await?,
+            root_record: root.fetch_approval_scope().await?.root_record,
+        };
         check_proposal(&proposal, &network)?;
         // An existing proposal may hold approvals.
         create_file(&self.proposal_file, toml::to_string(&proposal)?.as_bytes())?;
@@ -152,34 +156,39 @@ impl Files {
     /// It needs the root only if the network file lacks the previous configuration.
     async fn approve_proposal(&self, key_file: &Path) -> Result<Report> {
         let key = SigningKey::from_seed(&*shardnote_node::read_key_file(key_file)?);
-        let mut proposal: ApprovedConfiguration = read_toml(&self.proposal_file)?;
+        let mut proposal: Proposal = read_toml(&self.proposal_file)?;
         let (network, root) = self.network.connect_to_root()?;
-        if proposal.configuration.number > network.genesis.newest_stamp().number + 1 {
+        if proposal.approved.configuration.number > network.genesis.newest_stamp().number + 1 {
             root.fetch_configurations().await?;
         }
         check_proposal(&proposal, &network)?;
         let seats = network.get_seats(ChainId::Root)?;
-        confirm_approval(&describe_terms(&proposal.configuration, &network))?;
-        (proposal.add_approval(network.genesis.id(), &seats, &key))
+        confirm_approval(&describe_terms(&proposal, &network))?;
+        let scope = proposal.get_scope(&network);
+        (proposal.approved.add_approval(&scope, &seats, &key))
             .context("this key has no seat in the committee of the root")?;
         write_toml(&self.proposal_file, &proposal)?;
         describe_proposal(&proposal, &network, "Approved")
     }
 
     async fn submit_proposal(&self) -> Result<Report> {
-        let mut proposal: ApprovedConfiguration = read_toml(&self.proposal_file)?;
+        let mut proposal: Proposal = read_toml(&self.proposal_file)?;
         let (network, root) = self.network.connect_to_root()?;
-        if root.fetch_configurations().await? < proposal.configuration.number {
+        if root.fetch_configurations().await? < proposal.approved.configuration.number {
             check_proposal(&proposal, &network)?;
+            ensure!(
+                proposal.get_scope(&network) == root.fetch_approval_scope().await?,
+                "CONFIG-1: the root was recovered after the proposal, which voids its approvals; propose the changes again"
+            );
             let invalid_indexes = remove_invalid_approvals(&mut proposal, &network)?;
-            let approval_count = proposal.approvals.len();
+            let approval_count = proposal.approved.approvals.len();
             ensure!(
                 approval_count >= QUORUM_SIZE,
                 "CONFIG-1: the proposal has approval_count={approval_count} of the {QUORUM_SIZE} needed.{}",
                 describe_invalid_approvals(&invalid_indexes)
             );
         }
-        root.submit_configuration(&proposal).await?;
+        root.submit_configuration(&proposal.approved).await?;
         write_toml(&self.network.network_file, &network)?;
         describe_proposal(&proposal, &network, "Recorded")
     }
@@ -187,8 +196,8 @@ impl Files {
 
 /// Fails unless the root can record `proposal` after the newest configuration of `network`, and the
 /// network file is valid with it.
-fn check_proposal(proposal: &ApprovedConfiguration, network: &Network) -> Result<()> {
-    let (genesis, configuration) = (&network.genesis, &proposal.configuration);
+fn check_proposal(proposal: &Proposal, network: &Network) -> Result<()> {
+    let (genesis, configuration) = (&network.genesis, &proposal.approved.configuration);
     genesis.check_configuration(&genesis.newest_stamp(), configuration)?;
     configuration.check_expiry(get_unix_time_ms())?;
     // Rule SEAT-2: only the network file knows the keys that key changes have seated.
@@ -199,17 +208,17 @@ fn check_proposal(proposal: &ApprovedConfiguration, network: &Network) -> Result
 }
 
 /// Returns the signer indexes of the removed approvals.
-fn remove_invalid_approvals(
-    proposal: &mut ApprovedConfiguration,
-    network: &Network,
-) -> Result<Vec<u8>> {
-    let (seats, original) = (network.get_seats(ChainId::Root)?, proposal.clone());
-    let is_invalid =
-        |approval: &mut _| !original.verify_approval(network.genesis.id(), &seats, approval);
-    let invalid_approvals = proposal.approvals.extract_if(.., is_invalid);
+fn remove_invalid_approvals(proposal: &mut Proposal, network: &Network) -> Result<Vec<u8>> {
+    let (seats, original) = (network.get_seats(ChainId::Root)?, proposal.approved.clone());
+    let scope = proposal.get_scope(network);
+    let is_invalid = |approval: &mut _| !original.verify_approval(&scope, &seats, approval);
+    let invalid_approvals = proposal.approved.approvals.extract_if(.., is_invalid);
     let invalid_indexes = invalid_approvals.map(|(index, _)| index).collect();
-    proposal.approvals.sort_by_key(|(index, _)| *index);
-    proposal.approvals.dedup_by_key(|(index, _)| *index);
+    proposal.approved.approvals.sort_by_key(|(index, _)| *index);
+    proposal
+        .approved
+        .approvals
+        .dedup_by_key(|(index, _)| *index);
     Ok(invalid_indexes)
 }
 
@@ -224,7 +233,8 @@ fn describe_invalid_approvals(signer_indexes: &[u8]) -> String {
 }
 
 /// Returns every field that an approval signs.
-fn describe_terms(configuration: &Configuration, network: &Network) -> String {
+fn describe_terms(proposal: &Proposal, network: &Network) -> String {
+    let configuration = &proposal.approved.configuration;
     let mut lines = vec![format!(
         "configuration {} with digest {}, after the one with digest {}.",
         configuration.number,
@@ -239,6 +249,10 @@ fn describe_terms(configuration: &Configuration, network: &Network) -> String {
             format!("  Node {key:?} at {address:?} and {url:?}")
         }));
     }
+    lines.extend(
+        (proposal.root_record)
+            .map(|digest| format!("It follows the root's recovery record {digest}.")),
+    );
     let expiry = format_time(configuration.expires_at_ms);
     lines.push(format!(
         "The approvals cannot be withdrawn, and expire at {expiry}."
@@ -246,19 +260,18 @@ fn describe_terms(configuration: &Configuration, network: &Network) -> String {
     lines.join("\n")
 }
 
-fn describe_proposal(
-    proposal: &ApprovedConfiguration,
-    network: &Network,
-    verb: &str,
-) -> Result<Report> {
+fn describe_proposal(proposal: &Proposal, network: &Network, verb: &str) -> Result<Report> {
     let mut proposal = proposal.clone();
     let invalid_indexes = remove_invalid_approvals(&mut proposal, network)?;
-    let (configuration, approval_count) = (&proposal.configuration, proposal.approvals.len());
+    let (configuration, approval_count) = (
+        &proposal.approved.configuration,
+        proposal.approved.approvals.len(),
+    );
     let (number, digest) = (configuration.number, configuration.compute_digest());
     let changes = describe_changes(configuration, &network.genesis);
     let text = format!(
         "{verb}: {}\nApprovals: {approval_count} of the {QUORUM_SIZE} needed.{}",
-        describe_terms(configuration, network),
+        describe_terms(&proposal, network),
         describe_invalid_approvals(&invalid_indexes)
     );
     let json = json!({

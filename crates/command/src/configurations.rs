@@ -11,8 +11,11 @@ use shardnote_api::{
 use shardnote_protocol::{
     chain::ChainId,
     committee_tracker::CommitteeTracker,
-    configuration::{ApprovedConfiguration, Change, Configuration, ConfigurationError},
+    configuration::{
+        ApprovalScope, ApprovedConfiguration, Change, Configuration, ConfigurationError,
+    },
     genesis::WEAK_QUORUM_SIZE,
+    header::Header,
     network::Network,
 };
 
@@ -45,29 +48,44 @@ impl RootClient {
     /// Learns the configurations up to the heads of 4 nodes, one of which is correct. Returns the number
     /// in the newest of those heads.
     pub async fn fetch_configurations(&self) -> Result<u64> {
-        let fetch_number = async |client: &NodeClient| -> Result<u64> {
+        Ok(self.fetch_newest_header().await?.configuration_number())
+    }
+
+    /// Returns the scope in which the root now counts approvals.
+    pub async fn fetch_approval_scope(&self) -> Result<ApprovalScope> {
+        let network_id = *self.committees.genesis().id();
+        Ok(ApprovalScope::from_header(
+            network_id,
+            &self.fetch_newest_header().await?,
+        ))
+    }
+
+    /// An abandoned branch may be longer than the current one, but never has a higher view.
+    async fn fetch_newest_header(&self) -> Result<Header> {
+        let fetch_header = async |client: &NodeClient| -> Result<Header> {
             let head = client.get_head().await?;
             let header = head.proof.verify_tip(&self.committees, ChainId::Root)?;
             let number = header.configuration_number();
             let known = self.committees.genesis().get_stamp(number)?;
             let is_equal = header.stamp().is_none_or(|stamp| *stamp == known);
             ensure!(is_equal, ConfigurationError::Conflict { number });
-            Ok(number)
+            Ok(Header::clone(&header))
         };
-        let mut requests = FuturesUnordered::from_iter(self.clients.iter().map(fetch_number));
-        let (mut numbers, mut last_error) = (Vec::new(), String::new());
+        let mut requests = FuturesUnordered::from_iter(self.clients.iter().map(fetch_header));
+        let (mut headers, mut last_error) = (Vec::new(), String::new());
         while let Some(result) = requests.next().await {
             match result {
-                Ok(number) => numbers.push(number),
+                Ok(header) => headers.push(header),
                 Err(error) => last_error = error.to_string(),
             }
-            if numbers.len() == WEAK_QUORUM_SIZE {
-                return Ok(numbers.into_iter().fold(0, u64::max));
+            if headers.len() == WEAK_QUORUM_SIZE {
+                headers.sort_by_key(|header| header.context.view);
+                return Ok(headers.swap_remove(WEAK_QUORUM_SIZE - 1));
             }
         }
         bail!(
             "only {} nodes of the root show its newest block, and {WEAK_QUORUM_SIZE} are needed: {last_error}",
-            numbers.len()
+            headers.len()
         )
     }
 

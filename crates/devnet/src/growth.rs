@@ -74,14 +74,14 @@ impl Devnet {
             let mut approved = root
                 .propose_configuration(changes, APPROVAL_LIFETIME)
                 .await?;
-            let (network_id, seats) = (
-                self.network.genesis.id(),
+            let (scope, seats) = (
+                root.fetch_approval_scope().await?,
                 self.network.get_seats(ChainId::Root)?,
             );
             for process in self.list_nodes(ChainId::Root) {
                 let seed =
                     read_key_file(&process.get_directory(&self.directory).join(KEY_FILE_NAME))?;
-                approved.add_approval(network_id, &seats, &SigningKey::from_seed(&seed));
+                approved.add_approval(&scope, &seats, &SigningKey::from_seed(&seed));
             }
             let number = approved.configuration.number;
             print_progress(&format!("Recording configuration {number}"));

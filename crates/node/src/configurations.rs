@@ -4,7 +4,7 @@ use crate::replica::Replica;
 use shardnote_ledger::{BlockBuilder, LedgerError};
 use shardnote_protocol::{
     chain::ChainId,
-    configuration::{ApprovedConfiguration, ConfigurationError},
+    configuration::{ApprovalScope, ApprovedConfiguration, ConfigurationError},
     header::Header,
 };
 
@@ -21,12 +21,14 @@ impl Replica {
     }
 
     /// Rule CONFIG-1: the voting condition of a root block at `timestamp_ms` that records `approved`.
+    /// `header` is that of the block or of its parent.
     ///
     /// A known configuration was recorded in a block that a recovery has abandoned. Its chains may be
     /// running, so no other can take its number, and it needs no approval again.
     pub fn check_approvals(
         &self,
         approved: &ApprovedConfiguration,
+        header: &Header,
         timestamp_ms: u64,
     ) -> Result<(), LedgerError> {
         let (genesis, number) = (&self.membership.genesis, approved.configuration.number);
@@ -35,7 +37,8 @@ impl Replica {
             Some(_) => Err(ConfigurationError::Conflict { number }.into()),
             None => {
                 let seats = self.committees.get_newest_seats(ChainId::Root)?;
-                Ok(approved.verify_approvals(genesis.id(), &seats, timestamp_ms)?)
+                let scope = ApprovalScope::from_header(*genesis.id(), header);
+                Ok(approved.verify_approvals(&scope, &seats, timestamp_ms)?)
             }
         }
     }
@@ -50,7 +53,7 @@ impl Replica {
         if chain != ChainId::Root {
             return Err(LedgerError::WrongTier { chain });
         }
-        self.check_approvals(&approved, now_ms)?;
+        self.check_approvals(&approved, &self.chain.head().state.header, now_ms)?;
         if genesis.get_stamp(approved.configuration.number).is_err() {
             genesis.check_configuration(&genesis.newest_stamp(), &approved.configuration)?;
             *self.chain.configurations().submitted.lock() = Some(approved);
@@ -77,7 +80,7 @@ impl Replica {
                 let next =
                     abandoned.or_else(|| self.chain.configurations().submitted.lock().clone());
                 next.filter(|approved| approved.configuration.number == number + 1)
-                    .filter(|approved| self.check_approvals(approved, timestamp_ms).is_ok())
+                    .filter(|approved| self.check_approvals(approved, parent, timestamp_ms).is_ok())
                     .map_or(Ok(()), |approved| builder.record_configuration(&approved))
             }
             _ => Ok(()),

@@ -18,6 +18,7 @@ use crate::{
     digest::Digest,
     encoding::encode,
     genesis::COMMITTEE_SIZE,
+    header::Header,
     key_change::Seats,
     network::NodeEndpoint,
     quorum::verify_quorum,
@@ -75,6 +76,15 @@ pub struct ApprovedConfiguration {
     pub configuration: Configuration,
 }
 
+/// Rule CONFIG-1: the branch of the root on which approvals count. A recovery of the root can undo a
+/// configuration, and its operators may then delete the keys of its chains.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ApprovalScope {
+    pub network_id: NetworkId,
+    /// The digest of the root's last recovery record.
+    pub root_record: Option<Digest>,
+}
+
 /// Why a configuration cannot be recorded or adopted.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ConfigurationError {
@@ -91,7 +101,9 @@ pub enum ConfigurationError {
     Expired { expires_at_ms: u64 },
     #[error("CONFIG-1: expires_at_ms={expires_at_ms} is more than 90 days after now_ms={now_ms}")]
     DistantExpiry { expires_at_ms: u64, now_ms: u64 },
-    #[error("CONFIG-1: the root's current keys have not approved the configuration: {cause}")]
+    #[error(
+        "CONFIG-1: the root's current keys have not approved the configuration since its last recovery: {cause}"
+    )]
     Unapproved { cause: Box<CertificateError> },
     #[error("CONFIG-2: the configuration has no change")]
     Empty,
@@ -121,6 +133,16 @@ pub enum ConfigurationError {
     InvalidTreasury { chain: ChainId },
     #[error("CONFIG-2: every shard would have weight=0, so nobody could create a wallet")]
     NoOpenShard,
+}
+
+impl ApprovalScope {
+    /// Returns the scope of the root block with `header`, and of its children up to the next record.
+    pub fn from_header(network_id: NetworkId, header: &Header) -> Self {
+        Self {
+            network_id,
+            root_record: header.last_record().map(|record| record.digest),
+        }
+    }
 }
 
 impl Change {
@@ -177,13 +199,13 @@ impl ApprovedConfiguration {
     /// Adds the approval of `key`, and returns its signer index, if it has one of the root's `seats`.
     pub fn add_approval(
         &mut self,
-        network_id: &NetworkId,
+        scope: &ApprovalScope,
         seats: &Seats,
         key: &SigningKey,
     ) -> Option<u8> {
         let public_key = key.public_key();
         let index = seats.members.iter().position(|key| *key == public_key)? as u8;
-        let (namespace, message) = self.encode_approval(network_id);
+        let (namespace, message) = self.encode_approval(scope);
         self.approvals.retain(|(signer, _)| *signer != index);
         (self.approvals).push((index, key.sign(&namespace, &message.0)));
         self.approvals.sort_by_key(|(signer, _)| *signer);
@@ -193,11 +215,11 @@ impl ApprovedConfiguration {
     /// Tells whether `approval` is a signature by the key that its signer index has in `seats`.
     pub fn verify_approval(
         &self,
-        network_id: &NetworkId,
+        scope: &ApprovalScope,
         seats: &Seats,
         (signer_index, signature): &(u8, Signature),
     ) -> bool {
-        let (namespace, message) = self.encode_approval(network_id);
+        let (namespace, message) = self.encode_approval(scope);
         (seats.members.get(usize::from(*signer_index)))
             .is_some_and(|key| key.verify(&namespace, &message.0, signature))
     }
@@ -205,12 +227,12 @@ impl ApprovedConfiguration {
     /// Rule CONFIG-1: 7 of the root's `seats` have approved, with an expiry that is valid at `timestamp_ms`.
     pub fn verify_approvals(
         &self,
-        network_id: &NetworkId,
+        scope: &ApprovalScope,
         seats: &Seats,
         timestamp_ms: u64,
     ) -> Result<(), ConfigurationError> {
         self.configuration.check_expiry(timestamp_ms)?;
-        let (namespace, message) = self.encode_approval(network_id);
+        let (namespace, message) = self.encode_approval(scope);
         verify_quorum(&seats.members, &namespace, &message.0, &self.approvals).map_err(|cause| {
             let cause = Box::new(cause);
             ConfigurationError::Unapproved { cause }
@@ -218,8 +240,9 @@ impl ApprovedConfiguration {
     }
 
     /// Returns the namespace and the message that approvals sign.
-    fn encode_approval(&self, network_id: &NetworkId) -> (Vec<u8>, Digest) {
-        let namespace = encode(&("shardnote 4 configuration approval", network_id));
+    fn encode_approval(&self, scope: &ApprovalScope) -> (Vec<u8>, Digest) {
+        let mut namespace = encode(&("shardnote 4 configuration approval", scope.network_id));
+        namespace.extend(scope.root_record.iter().flat_map(|digest| digest.0));
         (namespace, self.configuration.compute_digest())
     }
 }

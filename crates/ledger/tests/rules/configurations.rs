@@ -9,7 +9,10 @@ use shardnote_ledger::{
 use shardnote_protocol::{
     block::{Block, Body},
     chain::{ChainId, ShardId, ZoneId},
-    configuration::{Change, Configuration, ConfigurationDownload, ConfigurationError},
+    configuration::{
+        ApprovalScope, Change, Configuration, ConfigurationDownload, ConfigurationError,
+        MAX_APPROVAL_LIFETIME_MS,
+    },
     genesis::{Genesis, GenesisParameters},
     header::{ShardStatus, Summary},
     signature::PublicKey,
@@ -231,37 +234,57 @@ fn the_root_refuses_an_invalid_configuration() {
 
 #[test]
 fn approvals_need_seven_current_keys_and_expire() {
-    use shardnote_protocol::configuration::MAX_APPROVAL_LIFETIME_MS;
     let mut ledger = create_ledger();
     let approved = ledger.network.propose_growth(&[0]);
-    let network_id = *ledger.network.genesis.id();
+    let header = &ledger.chains[&ChainId::Root].state.header;
+    let scope = ApprovalScope::from_header(*ledger.network.genesis.id(), header);
     let seats = ledger.committees.get_newest_seats(ChainId::Root).unwrap();
     let expires_at_ms = approved.configuration.expires_at_ms;
     assert_eq!(
-        approved.verify_approvals(&network_id, &seats, expires_at_ms - 1),
+        approved.verify_approvals(&scope, &seats, expires_at_ms - 1),
         Ok(())
     );
     assert_breaks_rule(
-        approved.verify_approvals(&network_id, &seats, expires_at_ms),
+        approved.verify_approvals(&scope, &seats, expires_at_ms),
         "CONFIG-1",
     );
     let earliest_ms = expires_at_ms - MAX_APPROVAL_LIFETIME_MS;
-    let verify_at = |time_ms| approved.verify_approvals(&network_id, &seats, time_ms);
+    let verify_at = |time_ms| approved.verify_approvals(&scope, &seats, time_ms);
     assert_eq!(verify_at(earliest_ms), Ok(()));
     assert_breaks_rule(verify_at(earliest_ms - 1), "CONFIG-1");
+    let root_record = Some(
+        ledger
+            .create_record(ChainId::Root, 1)
+            .record
+            .compute_digest(),
+    );
+    let recovered = ApprovalScope {
+        root_record,
+        ..scope
+    };
+    let repeated =
+        (ledger.network).approve_changes(approved.configuration.changes.clone(), root_record);
+    assert_breaks_rule(
+        approved.verify_approvals(&recovered, &seats, earliest_ms),
+        "CONFIG-1",
+    );
+    assert_eq!(
+        repeated.verify_approvals(&recovered, &seats, earliest_ms),
+        Ok(())
+    );
     let (mut incomplete, mut edited) = (approved.clone(), approved.clone());
     incomplete.approvals.pop();
     edited.configuration.expires_at_ms += 1;
     for invalid in [incomplete, edited] {
         assert_breaks_rule(
-            invalid.verify_approvals(&network_id, &seats, earliest_ms + 1),
+            invalid.verify_approvals(&scope, &seats, earliest_ms + 1),
             "CONFIG-1",
         );
     }
     ledger.replace_keys(ChainId::Root, 1);
     let seats = ledger.committees.get_newest_seats(ChainId::Root).unwrap();
     assert_breaks_rule(
-        approved.verify_approvals(&network_id, &seats, earliest_ms + 1),
+        approved.verify_approvals(&scope, &seats, earliest_ms + 1),
         "CONFIG-1",
     );
 }

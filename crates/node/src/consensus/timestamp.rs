@@ -68,13 +68,24 @@ pub(super) async fn decide_notarize_vote(
         tracing::warn!(proposed.leader_index, %error, "the proposal cites a replaced committee");
     }
     let approvals = (block.header.recorded_configuration()).map_or(Ok(()), |approved| {
-        replica.check_approvals(approved, proposed.timestamp_ms)
+        replica.check_approvals(approved, &block.header, proposed.timestamp_ms)
     });
     if let Err(error) = &approvals {
         tracing::warn!(proposed.leader_index, %error, "refused a proposed configuration");
     }
     let may_vote = is_valid && is_current && signers.is_ok() && approvals.is_ok();
     if may_vote {
+        // Rule CONFIG-4. Members that vote to finalize a block cannot end its view, so the others must
+        // be able to execute it.
+        if let ChainId::Zone(_) = block.header.chain {
+            let (genesis, number) = (
+                &replica.membership.genesis,
+                block.header.configuration_number(),
+            );
+            (replica.chain.configurations())
+                .wait_for_number(genesis, number)
+                .await;
+        }
         replica.log.add_block(block);
     }
     may_vote

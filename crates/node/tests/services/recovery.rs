@@ -1,10 +1,13 @@
 //! What a committee recovers from the records of adjacent chains.
 
-use crate::network::{ALL_CHAINS, Network, SHARD, ZONE, get_shard_peer, run_network};
+use crate::network::{
+    ALL_CHAINS, Network, SHARD, ZONE, create_test_network, get_shard_peer, run_custom_network,
+    run_network,
+};
 use shardnote_api::{NodeHandler, health::HealthSource};
 use shardnote_node::{
     Membership, NodeInputs, PeerId, Phase,
-    testing::{DataImage, list_peers},
+    testing::{DataImage, list_peers, reload_membership},
 };
 use shardnote_protocol::{chain::ChainId, committee_tracker::KnownChange, encoding::encode};
 use shardnote_store::{Durability, Store, Table, WriteBatch};
@@ -224,5 +227,28 @@ fn a_committee_that_is_initialized_again_signs_no_block_while_its_zone_answers()
             (count_votes(), network.get_header(SHARD).height),
             (vote_counts, 0)
         );
+    });
+}
+
+/// Rule CONFIG-4. The root is down, and only half of the zone has a network file with the configuration.
+#[test]
+fn a_zone_continues_although_only_half_of_it_knows_a_configuration() {
+    let mut keys = create_test_network();
+    let approved = keys.propose_growth(&[0]);
+    (keys
+        .genesis
+        .restore_configurations([&approved.configuration]))
+    .unwrap();
+    run_custom_network(keys, &[], async |network| {
+        for peer in list_peers(ZONE) {
+            let select_file = |inputs: &mut NodeInputs| {
+                if peer.index >= 5 {
+                    inputs.membership = reload_membership(&inputs.membership);
+                }
+            };
+            network.cluster.start_modified_node(peer, select_file).await;
+        }
+        let has_blocks = |network: &Network| network.get_header(ZONE).height > 10;
+        network.wait_until(90_000, has_blocks).await;
     });
 }

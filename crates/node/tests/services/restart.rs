@@ -1157,6 +1157,39 @@ fn an_idle_zone_accepts_a_record_with_its_next_heartbeat() {
     }
 }
 
+/// Rule CONFIG-1. The recovery may have undone that configuration.
+#[test]
+fn a_recovery_of_the_root_voids_the_approvals_of_a_configuration() {
+    run_standard_network(&ALL_CHAINS, async |network| {
+        let old = network.cluster.network.clone().propose_growth(&[0]);
+        network.lose_all_logs(ChainId::Root).await;
+        let operators = Operators::new(network);
+        let proposal = operators
+            .recover_chain(network, ChainId::Root, &[LostLog])
+            .await;
+        let (changes, digest) = (
+            old.configuration.changes.clone(),
+            proposal.record.compute_digest(),
+        );
+        let new = network
+            .cluster
+            .network
+            .approve_changes(changes, Some(digest));
+        let request = RecoveryRequest::RecordConfiguration(Box::new(old));
+        operators
+            .assert_refusal(ChainId::Root, 0, request, "CONFIG-1")
+            .await;
+        let request = RecoveryRequest::RecordConfiguration(Box::new(new));
+        operators
+            .endpoints
+            .call_node(ChainId::Root, 0, request)
+            .await
+            .unwrap();
+        let is_recorded = |n: &Network| n.get_header(ChainId::Root).configuration_number() == 1;
+        network.wait_until(60_000, is_recorded).await;
+    });
+}
+
 /// The 6 other nodes never restart, and are still in consensus when they sign.
 #[test]
 fn nodes_that_still_vote_stop_when_they_sign() {

@@ -3,7 +3,8 @@
 use super::{TestNetwork, derive_node_seeds};
 use crate::{
     chain::{ChainId, ShardId, ZoneId},
-    configuration::{ApprovedConfiguration, Change, Configuration},
+    configuration::{ApprovalScope, ApprovedConfiguration, Change, Configuration},
+    digest::Digest,
     genesis::QUORUM_SIZE,
     network::NodeEndpoint,
     signature::SigningKey,
@@ -27,12 +28,16 @@ impl TestNetwork {
                 nodes: self.add_committee(ChainId::Shard(ShardId(shard))),
             });
         }
-        self.approve_changes(changes)
+        self.approve_changes(changes, None)
     }
 
     /// Returns the next configuration with `changes`, approved by a quorum of the root until 30 days
-    /// after the genesis.
-    pub fn approve_changes(&self, changes: Vec<Change>) -> ApprovedConfiguration {
+    /// after the genesis. `root_record` is the digest of the root's last recovery record.
+    pub fn approve_changes(
+        &self,
+        changes: Vec<Change>,
+        root_record: Option<Digest>,
+    ) -> ApprovedConfiguration {
         let previous = self.genesis.newest_stamp();
         let mut approved = ApprovedConfiguration {
             approvals: Vec::new(),
@@ -43,9 +48,13 @@ impl TestNetwork {
                 changes,
             },
         };
-        let seats = self.get_seats(ChainId::Root);
+        let (seats, network_id) = (self.get_seats(ChainId::Root), *self.genesis.id());
+        let scope = ApprovalScope {
+            network_id,
+            root_record,
+        };
         for seed in &self.node_seeds[&ChainId::Root][..QUORUM_SIZE] {
-            approved.add_approval(self.genesis.id(), &seats, &SigningKey::from_seed(seed));
+            approved.add_approval(&scope, &seats, &SigningKey::from_seed(seed));
         }
         approved
     }

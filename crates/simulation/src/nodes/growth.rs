@@ -11,6 +11,7 @@ use shardnote_protocol::{
     chain::ChainId,
     configuration::Configuration,
     genesis::{COMMITTEE_SIZE, MAX_FAULTY_COUNT},
+    recovery::RecordSummary,
 };
 use shardnote_recovery::Endpoints;
 
@@ -78,14 +79,19 @@ impl Nodes {
         })
     }
 
-    /// The seats approve again each time, because a key change may have replaced one of them.
+    /// The seats approve again each time, because a key change or a recovery may have voided their approvals.
     fn submit_proposal(&mut self, growth: &mut GrowthProcedure) {
         let GrowthProcedure { rng, proposal, .. } = growth;
         let configuration = proposal.get_or_insert_with(|| {
             let zone = rng.random_range(0..=self.keys.genesis.zone_count() as u8);
             self.keys.propose_growth(&[zone]).configuration
         });
-        let approved = self.keys.approve_changes(configuration.changes.clone());
+        let records = (self.list_correct_nodes(ChainId::Root))
+            .filter_map(|(_, node)| node.chain.head().state.header.last_record().cloned());
+        let root_record = records
+            .max_by_key(RecordSummary::first_view)
+            .map(|record| record.digest);
+        let approved = (self.keys).approve_changes(configuration.changes.clone(), root_record);
         let request = RecoveryRequest::RecordConfiguration(Box::new(approved));
         let (endpoints, index) = (
             self.cluster.create_endpoints(),
