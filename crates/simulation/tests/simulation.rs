@@ -131,6 +131,28 @@ fn added_chains_become_active_under_faults() {
     assert!(result.counts["added_shard"] >= 3 && result.counts["added_zone"] > 0);
 }
 
+/// Rule RESTART-1. Seed 79 also adds chains.
+#[test]
+fn every_tier_applies_a_recovery_record_under_faults() {
+    let results = [42, 45, 79].map(|seed| SETUP.simulate_seed(seed, &OPTIONS));
+    for result in &results {
+        assert_eq!(result.violations, Vec::<String>::new());
+    }
+    for name in [
+        "shard_recovery",
+        "zone_recovery",
+        "root_recovery",
+        "repeated_recovery",
+        "interrupted_recovery",
+        "fault_during_recovery",
+    ] {
+        let has_occurred = results
+            .iter()
+            .any(|result| result.counts.contains_key(name));
+        assert!(has_occurred, "no run had name={name}");
+    }
+}
+
 /// In these seeds, zone nodes start while their history is unreadable. That halted the zone.
 #[test]
 fn seeds_that_have_failed_keep_every_promise() {
