@@ -74,6 +74,7 @@ async fn pay_due_wages(payer: &Payer, plan: &PayrollPlan, options: &PaymentOptio
         select_revision(store, &file, &matching, amends_revision)?;
         check_earlier_payments(store, rows, &matching, file.is_id_derived, repay_refunded)?;
         store.record_payroll_run(&file.id, &file.digests)?;
+        store.update_intent(&file.id, |intent| intent.is_withdrawn = false)?;
         matching.record_employees(store, &file, true)?;
         let refunds = matching.list_due_rows(rows).filter_map(|(_, wage)| wage);
         Ok(HashSet::<_>::from_iter(refunds.map(|wage| wage.output)))

@@ -22,7 +22,7 @@ use crate::{
     payment::Payment,
     plan::{PaymentIdOrigin, PaymentRequest, check_parts},
     receipt::ReceiptNumber,
-    status::{Outcome, PaymentKind, PaymentState, PaymentStatus},
+    status::{Outcome, PaymentState, PaymentStatus},
     storage::Lease,
     store::{Finality, Store},
 };
@@ -75,13 +75,7 @@ impl ActiveIds {
 impl Payer {
     pub async fn begin_payment(&self, id: &PaymentId) -> Result<ActivePayment<'_>> {
         let (mut payment, id) = (self.active_ids.register(id), id.clone());
-        let call = self.context.write_store(move |store| {
-            // A repetition ends a withdrawal, unless that has the effect of a cancellation.
-            if (store.read_part(&id, 0)?).is_none_or(|part| part.kind != PaymentKind::Clear) {
-                store.update_intent(&id, |intent| intent.is_withdrawn = false)?;
-            }
-            store.begin_call(&id)
-        });
+        let call = self.context.write_store(move |store| store.begin_call(&id));
         payment._call = Some(call.await?);
         Ok(payment)
     }
@@ -300,11 +294,27 @@ async fn begin_call<'a>(
     }
     // The planner checks again after the sync. This check also refuses without a gateway.
     check_before_sync(payer, &request, options).await?;
+    resume_withdrawn_payment(payer, &request).await?;
     if request.operation.is_clear_transfer() {
         let id = request.id.clone();
         request.id = (context.read_store(move |store| find_last_transfer(store, &id))).await?;
     }
     Ok(request)
+}
+
+/// Ends the withdrawal of the id of `request`, unless the history refuses its terms. The withdrawal of
+/// a clear transfer has the effect of a cancellation, so it stays.
+async fn resume_withdrawn_payment(payer: &Payer, request: &PaymentRequest) -> Result<()> {
+    let (context, id, request) = (&payer.context, request.id.clone(), request.clone());
+    let intent = context.read_store(move |store| store.read_intent(&id));
+    if !intent.await?.is_withdrawn || request.operation.is_clear_transfer() {
+        return Ok(());
+    }
+    let update = context.write_store(move |store| {
+        check_parts(store, request.clone())?;
+        store.update_intent(&request.id, |intent| intent.is_withdrawn = false)
+    });
+    update.await
 }
 
 /// Returns `status`, which the history has for `id`, if it is that of `request`. The transaction

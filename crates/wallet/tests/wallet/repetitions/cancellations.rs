@@ -115,6 +115,41 @@ async fn cancellation_that_loses_against_the_payment_fails_and_costs_nothing() {
     assert_eq!(fetch_private_balance(&founder).await, 1000);
 }
 
+#[tokio::test]
+async fn only_an_accepted_repetition_ends_a_withdrawal() {
+    let harness = Harness::start().await;
+    harness.create_founder(1000).await;
+    let (payee, _) = harness.create_wallet("payee", 0).await;
+    let device = Device::restore(&harness, "copy").await;
+    let (request, options) = (
+        build_request("rent", payee.address(), 7),
+        build_saved_options(),
+    );
+    kill_payment(&harness, &device, &request).await;
+    // A transaction is submitted at most once in each epoch.
+    harness.lock_chains().advance_epochs(2);
+    let is_withdrawn = async || {
+        let id = request.id.clone();
+        let intent = (device.context).read_store(move |store| store.read_intent(&id));
+        intent.await.unwrap().is_withdrawn
+    };
+    let calls = async {
+        let id = request.id.clone();
+        let withdrawal = (device.context).write_store(move |store| {
+            store.update_intent(&id, |intent| intent.is_withdrawn = true)
+        });
+        withdrawal.await.unwrap();
+        drop(device.wallet.begin_payment(&request.id).await.unwrap());
+        let other_request = build_request("rent", payee.address(), 8);
+        let refusal = device.wallet.pay(&other_request, &options).await;
+        assert_eq!(refusal.unwrap_err().code(), "payment_id_reused");
+        assert!(is_withdrawn().await);
+        let outcome = device.wallet.pay(&request, &options).await.unwrap();
+        assert!(outcome.status.is_live() && !is_withdrawn().await);
+    };
+    device.run_to_end(&harness, calls).await;
+}
+
 /// A sync would otherwise submit the pending transaction, and so make the payment.
 #[tokio::test]
 async fn cancellation_does_not_submit_the_pending_payment_again() {
