@@ -24,7 +24,7 @@ against the document. openapi-python-client generates its client in under 2 s, a
 |---|---|
 | Tables in `wallet.sqlite` | Rejected. Restoring a backup would revive revoked tokens, and the web wallet would share the schema |
 | Files | Rejected. A charge, and a cursor with its messages, need transactions between processes |
-| `api.sqlite` | Chosen. Its loss also forgets the charges of the last 24 hours |
+| `api.sqlite` | Chosen. Its loss also forgot the charges of the last 24 hours, until [the history supplied them](server-state.md) |
 
 Each request reads its token from the database, so a revocation needs no signal and no cache.
 

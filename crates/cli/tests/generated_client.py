@@ -14,26 +14,14 @@ import ssl
 import subprocess
 import sys
 import threading
-import time
 from concurrent.futures import ThreadPoolExecutor
 from decimal import Decimal
 
 import httpx
 import standardwebhooks
+from client_support import TIMEOUT_SECONDS, run_wallet, wait_until
 
-TIMEOUT_SECONDS = 300
 CERTIFICATE_OPTIONS = "-x509 -newkey rsa:2048 -nodes -subj /CN=receiver -addext subjectAltName=IP:127.0.0.1 -addext basicConstraints=CA:false"
-
-
-def run_wallet(name, arguments):
-    return json.loads(subprocess.check_output(["shardnote", "--json", "wallet", "--dir", name, *arguments.split()]))
-
-
-def wait_until(is_met):
-    deadline = time.monotonic() + TIMEOUT_SECONDS
-    while not is_met():
-        assert time.monotonic() < deadline
-        time.sleep(0.1)
 
 
 class Server:

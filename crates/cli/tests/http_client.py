@@ -144,7 +144,8 @@ def check_invoice(customer, shop):
 
 
 def check_payroll_review(customer, row):
-    outlier = {"payments": [row]}
+    # With the amount of `row`, it would repeat the last payroll.
+    outlier = {"payments": [row | {"amount": "1.05"}]}
     quote = customer.pay("/v1/payrolls", "next-week", outlier | {"dry_run": True})
     assert [quote["review"]["outliers"][0][key] for key in ["employee_number", "previous_amount"]] == ["7", "11.45"]
     for control, status, error_code in [
@@ -152,7 +153,8 @@ def check_payroll_review(customer, row):
         ({"total": "11.45"}, 400, "total_mismatch"),
         ({"approve": "0" * 32}, 409, "plan_not_approved"),
     ]:
-        assert customer.pay("/v1/payrolls", "next-week", outlier | control, status)["error_code"] == error_code
+        refusal = customer.pay("/v1/payrolls", "next-week", outlier | control, status)
+        assert refusal["error_code"] == error_code, refusal
     customer.pay("/v1/payrolls", "next-week", outlier | {"dry_run": True, "approve": quote["plan_digest"]})
 
 

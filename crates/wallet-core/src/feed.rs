@@ -16,7 +16,7 @@ use crate::{
     history::{HistoryEntry, build_entries, list_history},
     payment::Payment,
     status::{Direction, PaymentStatus},
-    store::{HistoryQuery, Store},
+    store::{FeedPosition, HistoryQuery, Store},
 };
 
 /// It leaves 29 bits for the sequence number in an integer that JavaScript represents exactly.
@@ -160,6 +160,25 @@ fn build_page_query(after_sequence: u64, is_incoming_only: bool) -> HistoryQuery
     }
 }
 
+/// Returns the next saved entries and refunds after `sequence`, and whether each is a refund.
+fn list_saved_events(store: &Store, mut sequence: u64) -> Result<Vec<(HistoryEntry, bool)>> {
+    loop {
+        let entries = list_history(store, build_page_query(sequence, false))?;
+        let refunds = build_entries(store, list_refunds(store, sequence)?)?;
+        let mut page = merge_pages(entries, refunds, |entry| entry.sequence);
+        let Some((last_entry, _)) = page.last() else {
+            return Ok(page);
+        };
+        sequence = last_entry.sequence;
+        page.retain(|(entry, _)| {
+            !matches!(entry.status, PaymentStatus::Pending | PaymentStatus::Failed)
+        });
+        if !page.is_empty() {
+            return Ok(page);
+        }
+    }
+}
+
 impl HistoryFeed {
     pub(crate) fn new(context: Context) -> Self {
         Self {
@@ -186,9 +205,24 @@ impl HistoryFeed {
     }
 
     /// Like [`Self::read_page`], with a further event for each refund. An entry keeps its cursor once
-    /// it is saved, so only that event tells a reader who has passed the entry.
+    /// it is saved, so only that event tells a reader who has passed the entry. It omits pending and
+    /// failed entries, so that each attempt is listed once.
     pub async fn read_events(&self, cursor: u64) -> Result<Vec<(u64, HistoryEvent)>> {
         self.read_scope(cursor, Scope::Events).await
+    }
+
+    /// Returns the position that follows every stored payment and request.
+    pub async fn read_end_position(&self) -> Result<FeedPosition> {
+        let checksums = Arc::clone(&self.checksums);
+        let read = move |store: &Store| {
+            let mut checksums = checksums.lock().expect("no holder panics");
+            checksums.append_new_payments(store)?;
+            Ok(FeedPosition {
+                cursor: checksums.encode_cursor(store.read_last_sequence()?, Scope::Incoming),
+                request_id: store.read_last_request_id()?,
+            })
+        };
+        self.context.read_store(read).await
     }
 
     async fn read_scope(&self, cursor: u64, scope: Scope) -> Result<Vec<(u64, HistoryEvent)>> {
@@ -197,14 +231,14 @@ impl HistoryFeed {
             let mut checksums = checksums.lock().expect("no holder panics");
             checksums.append_new_payments(store)?;
             let sequence = checksums.decode_cursor(store, cursor, scope)?;
-            let entries =
-                list_history(store, build_page_query(sequence, scope == Scope::Incoming))?;
-            let refunds = match scope {
-                Scope::Events => build_entries(store, list_refunds(store, sequence)?)?,
-                _ => Vec::new(),
+            let page = match scope {
+                Scope::Events => list_saved_events(store, sequence)?,
+                _ => list_history(store, build_page_query(sequence, scope == Scope::Incoming))?
+                    .into_iter()
+                    .map(|entry| (entry, false))
+                    .collect(),
             };
-            let page = merge_pages(entries, refunds, |entry| entry.sequence).into_iter();
-            let events = page.map(|(entry, is_refund)| {
+            let events = page.into_iter().map(|(entry, is_refund)| {
                 let cursor = checksums.encode_cursor(entry.sequence, scope);
                 (cursor, HistoryEvent { is_refund, entry })
             });

@@ -107,14 +107,14 @@ pub mod types {
         },
         spend::{
             ActivePayment, ConfirmedPayment, PaymentEvent, PaymentOptions, PaymentOutcome,
-            PaymentReview, ProvenTransaction, Quote, Recovery, Sweeper, Transfer, TransferAmount,
-            WaitTarget,
+            PaymentReview, ProvenTransaction, Quote, Recovery, SubmissionGuard, Sweeper, Transfer,
+            TransferAmount, WaitTarget,
         },
         spreadsheet::{CsvWriter, escape_identifier, escape_text},
         status::{Direction, Outcome, PaymentKind, PaymentState, PaymentStatus, RequestStatus},
         store::{
-            ChainLag, Employee, Finality, HistoryQuery, Lifetime, MoveState, PartSelector,
-            SyncState,
+            ChainLag, Employee, FeedPosition, Finality, HistoryQuery, Lifetime, MoveState,
+            PartSelector, SyncState,
         },
         tills::{TillEntry, Tills},
     };

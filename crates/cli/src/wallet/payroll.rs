@@ -27,7 +27,7 @@ use super::{
     payroll_file::FormatArguments,
     payroll_review::{Control, check_unattended_run, describe_findings, summarize_review},
     progress::ProgressPrinter,
-    results::{PayrollResult, build_report, describe_unpaid_wages, merge_json},
+    results::{Failure, PayrollResult, build_report, describe_unpaid_wages, merge_json},
 };
 
 #[derive(Args)]
@@ -147,7 +147,7 @@ impl PayrollArguments {
         let written = written.map_err(|error| {
             WalletError::from_path(&result_file)(io::Error::other(error.root_cause().to_string()))
         });
-        let result = result.with_outcome(outcome.and(written));
+        let result = result.with_outcome(outcome.and(written).err().as_ref().map(Failure::new));
         let mut json = build_json(&result, &reading, control);
         json["result_file"] = json!(result_file.to_string_lossy());
         let text = describe_result(&result, &result_file);

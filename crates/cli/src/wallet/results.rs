@@ -410,14 +410,14 @@ impl PayrollResult {
         })
     }
 
-    /// Sets `failure` unless the run, which ended with `outcome`, has paid every wage.
-    pub fn with_outcome(mut self, outcome: Result<(), WalletError>) -> Self {
+    /// Sets `failure` unless the run, which may have ended with `run_failure`, has paid every wage.
+    pub fn with_outcome(mut self, run_failure: Option<Failure>) -> Self {
         self.revision = self.revision.filter(|_| self.is_revision_saved);
         let unpaid_count = self.payments.iter().filter(|wage| wage.is_due()).count();
-        let mut failure = match outcome {
-            Err(error) => Failure::new(&error),
-            Ok(()) if unpaid_count == 0 => return self,
-            Ok(()) => Failure {
+        let mut failure = match run_failure {
+            Some(failure) => failure,
+            None if unpaid_count == 0 => return self,
+            None => Failure {
                 error: format!("unpaid_count={unpaid_count} wages were refunded or failed"),
                 error_code: error_codes::WAGES_UNPAID,
                 newest_revision: None,

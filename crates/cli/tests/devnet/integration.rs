@@ -71,3 +71,25 @@ fn integration_guide_and_generated_client_work() {
         .status();
     assert!(status.unwrap().success());
 }
+
+/// Runs `script_name` in a devnet with enough operators for a light wallet.
+fn run_client(script_name: &str) {
+    let devnet = TestDevnet::start_with_gateways(4);
+    let status = Command::new("python3")
+        .args(["-B", &format!("{CRATE_DIRECTORY}/tests/{script_name}")])
+        .current_dir(devnet.root.path())
+        .env("PATH", build_search_path())
+        .env("SHARDNOTE_PASSPHRASE", WALLET_PASSPHRASE)
+        .status();
+    assert!(status.unwrap().success());
+}
+
+#[test]
+fn token_reads_and_spends_only_what_it_may() {
+    run_client("token_client.py");
+}
+
+#[test]
+fn webhook_announces_each_sale_once_across_restores() {
+    run_client("webhook_client.py");
+}

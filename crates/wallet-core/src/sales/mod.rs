@@ -146,7 +146,8 @@ impl Sales<'_> {
         payer.context.account.check_not_till()?;
         payer.get_spending_key()?;
         (payer.await_backend(payer.backend.sync_before_spend(), options)).await?;
-        let plan_refund = move |store: &Store| refund::plan_refund(store, terms);
+        let defers_check = options.defers_refund_check;
+        let plan_refund = move |store: &Store| refund::plan_refund(store, terms, defers_check);
         payer.context.read_store(plan_refund).await
     }
 }

@@ -64,7 +64,7 @@ fn select_refund_id(
         .expect("the keys outnumber the refunds")
 }
 
-pub(super) fn plan_refund(store: &Store, terms: RefundTerms) -> Result<Refund> {
+pub(super) fn plan_refund(store: &Store, terms: RefundTerms, defers_check: bool) -> Result<Refund> {
     let sale = terms.sale.find_sale(store)?;
     let receipt = sale.receipt().expect("a sale is settled and private");
     let amount = terms.amount.map_or(sale.amount, |amount| amount.0);
@@ -84,7 +84,7 @@ pub(super) fn plan_refund(store: &Store, terms: RefundTerms) -> Result<Refund> {
         ),
     };
     let is_made = (store.read_part(&id, 0)?).is_some_and(|attempt| attempt.status.is_live());
-    if !is_made {
+    if !is_made && !defers_check {
         store.check_refund_amount(receipt, amount)?;
     }
     let payee = match terms.payee {

@@ -28,7 +28,7 @@ pub(crate) use self::{
 };
 pub use self::{
     confirm::{ConfirmedPayment, PaymentReview},
-    options::{PaymentEvent, PaymentOptions, WaitTarget},
+    options::{PaymentEvent, PaymentOptions, SubmissionGuard, WaitTarget},
     pay::{ActivePayment, PaymentOutcome},
     prove::ProvenTransaction,
     recover::Recovery,

@@ -60,6 +60,10 @@ pub enum PaymentEvent {
     Failed,
 }
 
+/// Tells whether a call may store its next transaction. It runs within the write transaction that
+/// stores it, so it may block, and must not use the wallet.
+pub type SubmissionGuard = Arc<dyn Fn() -> bool + Send + Sync>;
+
 /// How a payment is made.
 #[derive(Clone, Default)]
 pub struct PaymentOptions {
@@ -79,6 +83,10 @@ pub struct PaymentOptions {
     /// the time of a payroll's plan and run together.
     pub timeout: Option<Duration>,
     pub on_event: Option<Callback<PaymentEvent>>,
+    /// If it refuses a transaction, the call fails with [`crate::WalletError::Interrupted`].
+    pub submission_guard: Option<SubmissionGuard>,
+    /// A refund is compared with the amount of its sale only when it is paid, not when it is prepared.
+    pub defers_refund_check: bool,
 }
 
 impl PaymentOptions {

@@ -249,9 +249,11 @@ pub(super) async fn run_sweeps(
         let proven = payer
             .prove_plan(*reserved, Some(transaction_count), options)
             .await?;
-        let id = payer
-            .submit_transaction(proven, &PaymentOptions::default())
-            .await?;
+        let sweep_options = PaymentOptions {
+            submission_guard: options.submission_guard.clone(),
+            ..PaymentOptions::default()
+        };
+        let id = payer.submit_transaction(proven, &sweep_options).await?;
         options.report_event(PaymentEvent::SweepSubmitted);
         Ok(Some(id))
     });

@@ -9,6 +9,7 @@ mod deferred;
 mod derived_rows;
 mod employees;
 mod expiry;
+mod feed_positions;
 mod fees;
 mod freshness;
 mod inherited_ids;
@@ -38,6 +39,7 @@ mod tags;
 mod tills;
 mod undecided_ids;
 mod unfinished_payrolls;
+mod unguarded_payments;
 mod wages;
 
 pub(crate) use self::{
@@ -57,6 +59,7 @@ pub use self::{
     cursor::{Cursor, ShardStatuses, SyncedBlock},
     deferred::CheckpointDigest,
     employees::Employee,
+    feed_positions::FeedPosition,
     freshness::{Finality, SyncState},
     intents::Intent,
     lag::ChainLag,

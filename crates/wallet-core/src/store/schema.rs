@@ -69,6 +69,7 @@ const MIGRATIONS: &[Migration] = &[
     |sql| {
         sql.run_script(include_str!("schema_refund_notices.sql"))?;
         sql.run_script(include_str!("schema_undecided.sql"))?;
+        sql.run_script(include_str!("schema_server.sql"))?;
         Ok(())
     },
 ];

@@ -553,9 +553,12 @@ async fn history_feed_lists_a_saved_payment_again_once_it_is_refunded() {
     );
     let call = Box::pin(device.wallet.pay(&request, &options));
     let transactions = poll_until_submitted(&device, call).await;
+    let feed = device.wallet.create_history_feed();
+    // A pending entry would be listed again, with another height.
+    let events = device.run_to_end(&harness, feed.read_events(0)).await;
+    assert!((events.unwrap().iter()).all(|(_, event)| event.entry.id != "rent"));
     harness.lock_chains().mempool.extend(transactions);
     harness.lock_chains().save_mempool();
-    let feed = device.wallet.create_history_feed();
     let fetch_last_entry = async |cursor| {
         device.wallet.sync().await.unwrap();
         feed.read_events(cursor).await.unwrap().pop()

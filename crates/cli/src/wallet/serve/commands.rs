@@ -95,38 +95,43 @@ impl TokenAction {
 impl WebhookAction {
     pub async fn run_action(self, wallet: &Wallet, directory: &Path) -> Result<Report> {
         let database = Database::open(directory)?;
-        let height = wallet.read_sync_state().await?.height;
-        let report = database.run_transaction(move |transaction| {
-            Ok(match self {
-                Self::Create { name, url, events } => {
-                    let terms = NewWebhook {
-                        name,
-                        url,
-                        events: events.into_iter().collect(),
-                    };
-                    let created = webhooks::create_webhook(transaction, &terms, height)?;
-                    Report::new(json!(created), created.secret)
-                }
-                Self::List => {
-                    let list = webhooks::list_webhooks(transaction)?;
+        let report = match self {
+            Self::Create { name, url, events } => {
+                let terms = NewWebhook {
+                    name,
+                    url,
+                    events: events.into_iter().collect(),
+                };
+                let feed = wallet.create_history_feed();
+                let created = webhooks::create_webhook(wallet, &feed, &database, terms).await;
+                created.map(|created| Report::new(json!(created), created.secret))
+            }
+            Self::List => {
+                let list =
+                    database.run_transaction(|transaction| webhooks::list_webhooks(transaction));
+                list.await.map(|list| {
                     let text: String = list.webhooks.iter().map(describe_webhook).collect();
                     Report::new(json!(list), text)
-                }
-                Self::Retry { name } => {
-                    let entry = webhooks::retry_webhook(transaction, &name)?;
-                    Report::new(json!(entry), describe_webhook(&entry))
-                }
-                Self::Delete { name } => {
-                    let entry = webhooks::delete_webhook(transaction, &name)?;
+                })
+            }
+            Self::Retry { name } => {
+                let entry = database.run_transaction(move |transaction| {
+                    webhooks::retry_webhook(transaction, &name)
+                });
+                (entry.await).map(|entry| Report::new(json!(entry), describe_webhook(&entry)))
+            }
+            Self::Delete { name } => {
+                let entry = webhooks::delete_webhook(wallet, &database, name).await;
+                entry.map(|entry| {
                     let text = format!(
-                        "Webhook {name} is deleted, with {} undelivered message(s).",
-                        entry.pending_count
+                        "Webhook {} is deleted, with {} undelivered message(s).",
+                        entry.name, entry.pending_count
                     );
                     Report::new(json!(entry), text)
-                }
-            })
-        });
-        Ok(report.await.unwrap_or_else(|error| error.to_report()))
+                })
+            }
+        };
+        Ok(report.unwrap_or_else(|error| error.to_report()))
     }
 }
 

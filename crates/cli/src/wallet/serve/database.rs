@@ -10,7 +10,7 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use rusqlite::{Connection, Row, Transaction, TransactionBehavior, types::FromSqlError};
 use serde::de::DeserializeOwned;
 use shardnote_command::get_unix_time_ms;
@@ -18,7 +18,8 @@ use shardnote_command::get_unix_time_ms;
 use super::error::HttpError;
 
 pub(super) const FILE_NAME: &str = "api.sqlite";
-const SCHEMA_VERSION: u32 = 1;
+/// The scripts from each schema version to the next, starting at version 0, an empty database.
+const MIGRATIONS: &[&str] = &[include_str!("schema.sql"), include_str!("schema_2.sql")];
 const BUSY_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_NAME_LENGTH: usize = 64;
 
@@ -59,6 +60,20 @@ fn open_connection(path: &Path) -> rusqlite::Result<Connection> {
     Ok(connection)
 }
 
+fn migrate_schema(connection: &Connection) -> Result<()> {
+    let version: u32 = connection.pragma_query_value(None, "user_version", |row| row.get(0))?;
+    let scripts = (MIGRATIONS.get(version as usize..))
+        .with_context(|| format!("a newer release has written schema_version={version}"))?;
+    for script in scripts {
+        connection.execute_batch(script)?;
+        connection.pragma_update(None, "user_version", MIGRATIONS.len() as u32)?;
+    }
+    if version == 0 {
+        connection.execute("UPDATE limit_state SET has_all_charges = 0", [])?;
+    }
+    Ok(())
+}
+
 impl Database {
     /// Opens the database in a wallet's `directory`, and creates it if it is missing.
     pub fn open(directory: &Path) -> Result<Self> {
@@ -79,18 +94,9 @@ impl Database {
             connection.pragma_update(None, "journal_mode", "WAL")?;
             let transaction =
                 connection.transaction_with_behavior(TransactionBehavior::Immediate)?;
-            let version: u32 =
-                transaction.pragma_query_value(None, "user_version", |row| row.get(0))?;
-            ensure!(
-                version <= SCHEMA_VERSION,
-                "a newer release has written schema_version={version}"
-            );
-            if version == 0 {
-                transaction.execute_batch(include_str!("schema.sql"))?;
-                transaction.pragma_update(None, "user_version", SCHEMA_VERSION)?;
-            }
+            migrate_schema(&transaction)?;
             transaction.commit()?;
-            Ok(connection)
+            anyhow::Ok(connection)
         };
         let connection = open().with_context(|| format!("cannot open {path:?}"))?;
         Ok(Self {
@@ -109,16 +115,21 @@ impl Database {
         &self,
         access: impl FnOnce(&Transaction) -> Result<T, HttpError> + Send + 'static,
     ) -> Result<T, HttpError> {
-        let connection = Arc::clone(&self.connection);
-        let task = tokio::task::spawn_blocking(move || {
-            let mut connection = connection.lock().expect("no holder panics");
-            let transaction =
-                connection.transaction_with_behavior(TransactionBehavior::Immediate)?;
-            let result = access(&transaction)?;
-            transaction.commit()?;
-            Ok(result)
-        });
+        let database = self.clone();
+        let task = tokio::task::spawn_blocking(move || database.run_blocking_transaction(access));
         task.await.expect("no transaction panics")
+    }
+
+    /// Like [`Self::run_transaction`], for a thread that may block.
+    pub fn run_blocking_transaction<T>(
+        &self,
+        access: impl FnOnce(&Transaction) -> Result<T, HttpError>,
+    ) -> Result<T, HttpError> {
+        let mut connection = self.connection.lock().expect("no holder panics");
+        let transaction = connection.transaction_with_behavior(TransactionBehavior::Immediate)?;
+        let result = access(&transaction)?;
+        transaction.commit()?;
+        Ok(result)
     }
 }
 
@@ -126,8 +137,6 @@ impl Database {
 #[cfg(test)]
 pub(super) fn create_test_connection() -> Connection {
     let connection = open_connection(Path::new(":memory:")).unwrap();
-    connection
-        .execute_batch(include_str!("schema.sql"))
-        .unwrap();
+    migrate_schema(&connection).unwrap();
     connection
 }

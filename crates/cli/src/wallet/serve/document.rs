@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use serde_json::{Map, Value, json};
 use utoipa::{PartialSchema, ToSchema, openapi::OpenApi};
 
-use super::error::ErrorBody;
+use super::{error::ErrorBody, redaction::UNRESTRICTED_KEYS};
 
 pub(super) const SECURITY_SCHEME_NAME: &str = "token";
 const REFERENCE_PREFIX: &str = "#/components/schemas/";
@@ -32,6 +32,9 @@ pub(super) fn complete_document(openapi: &OpenApi) -> Value {
     let derived_schemas = schemas.clone();
     simplify_schemas(&mut schemas, &derived_schemas);
     simplify_schemas(&mut document["paths"], &derived_schemas);
+    for (name, keys) in UNRESTRICTED_KEYS {
+        mark_restricted_keys(&mut schemas[name], keys);
+    }
 
     let mut names = BTreeSet::new();
     collect_references(&document["paths"], &schemas, &mut names);
@@ -47,6 +50,18 @@ pub(super) fn complete_document(openapi: &OpenApi) -> Value {
         json!({ "title": "shardnote wallet", "version": "1", "description": DESCRIPTION });
     document["servers"] = json!([{ "url": "http://127.0.0.1:8650" }]);
     document
+}
+
+/// Makes the required keys of `schema` optional, except `unrestricted_keys`, and says why.
+fn mark_restricted_keys(schema: &mut Value, unrestricted_keys: &[&str]) {
+    let required_keys =
+        (schema["required"].as_array_mut()).expect("a route has registered the schema");
+    required_keys.retain(|key| unrestricted_keys.iter().any(|other| key == other));
+    let description = schema["description"].as_str().unwrap_or_default();
+    let keys = unrestricted_keys.join(", ");
+    let note =
+        format!("A token without the scope `read` gets only what it has supplied, and: {keys}.");
+    schema["description"] = json!(format!("{description} {note}").trim_start());
 }
 
 fn list_children(value: &mut Value) -> Box<dyn Iterator<Item = &mut Value> + '_> {

@@ -5,24 +5,31 @@ use std::fmt::{self, Display};
 use axum::{
     Json,
     extract::rejection::{JsonRejection, PathRejection, QueryRejection},
-    http::StatusCode,
+    http::{HeaderValue, StatusCode, header},
     response::{IntoResponse, Response},
 };
 use serde::Serialize;
+use serde_json::{Value, json};
 use shardnote_command::output::Report;
 use shardnote_wallet::{ErrorKind, WalletError};
 use utoipa::ToSchema;
 
+use super::redaction::redact_error;
 use crate::wallet::{
     error_codes,
     messages::remove_rule_ids,
-    results::{Failure, PaymentResult, build_report},
+    results::{Failure, PaymentResult, build_report, merge_json},
 };
 
 pub(super) struct HttpError {
     status: StatusCode,
     body: Box<ErrorBody>,
+    redacted_body: Option<RedactedBody>,
 }
+
+/// An extension of a response. It replaces the body for a token without the scope `read`.
+#[derive(Clone)]
+pub(super) struct RedactedBody(pub Value);
 
 #[derive(Serialize, ToSchema)]
 #[schema(as = Error)]
@@ -53,7 +60,16 @@ impl HttpError {
             approval_id: None,
             failure,
         });
-        Self { status, body }
+        Self {
+            status,
+            body,
+            redacted_body: None,
+        }
+    }
+
+    pub fn unauthorized() -> Self {
+        let message = "the bearer token is missing, wrong or revoked";
+        Self::new(StatusCode::UNAUTHORIZED, error_codes::UNAUTHORIZED, message)
     }
 
     pub fn not_found(message: impl Display) -> Self {
@@ -78,6 +94,9 @@ impl HttpError {
 
     /// Tells the client that an earlier request's `payment` may still be made.
     pub fn with_payment(mut self, payment: Option<PaymentResult>) -> Self {
+        if let (Some(payment), Some(RedactedBody(body))) = (&payment, &mut self.redacted_body) {
+            merge_json(body, payment);
+        }
         self.body.failure.payment = payment.or(self.body.failure.payment);
         self
     }
@@ -121,7 +140,15 @@ impl std::error::Error for HttpError {}
 
 impl IntoResponse for HttpError {
     fn into_response(self) -> Response {
-        (self.status, Json(self.body)).into_response()
+        let mut response = (self.status, Json(self.body)).into_response();
+        if self.status == StatusCode::UNAUTHORIZED {
+            let scheme = HeaderValue::from_static("Bearer");
+            (response.headers_mut()).insert(header::WWW_AUTHENTICATE, scheme);
+        }
+        if let Some(body) = self.redacted_body {
+            response.extensions_mut().insert(body);
+        }
+        response
     }
 }
 
@@ -151,7 +178,11 @@ impl From<PathRejection> for HttpError {
 impl From<WalletError> for HttpError {
     fn from(error: WalletError) -> Self {
         let (status, code) = error_codes::get_error_class(error.kind());
-        Self::from_failure(status, code, Failure::new(&error))
+        let redacted = Self::from_failure(status, code, redact_error(&error));
+        Self {
+            redacted_body: Some(RedactedBody(json!(redacted.body))),
+            ..Self::from_failure(status, code, Failure::new(&error))
+        }
     }
 }
 

@@ -8,6 +8,7 @@ mod database;
 mod document;
 mod error;
 mod extract;
+mod redaction;
 mod router;
 mod routes;
 mod service;
@@ -124,6 +125,10 @@ impl ServeArguments {
             drop(poll_receiver.changed().await);
             print_progress(&format!("Listening on {url}"));
             drop(poll_receiver.wait_for(|status| status.has_synced).await);
+            if self.approval_limit.is_some() {
+                // After a failure, each request that spends tries again and gets the error.
+                drop(approvals::restore_lost_charges(&service).await);
+            }
             let report_error = |error| {
                 print_progress(&format!(
                     "warning: the background sweep will be repeated: {error}"
@@ -138,7 +143,7 @@ impl ServeArguments {
             never = serve_router(listener, router, options) => match never {},
             Err(error) = follow_chain(&wallet, poll_sender) => return Err(error.into()),
             never = sweeps => match never {},
-            never = webhooks::deliver_webhooks(service) => match never {},
+            never = webhooks::deliver_webhooks(service.clone()) => match never {},
             result = wait_for_signal() => result.map(drop)?,
         }
         Ok(Report::new(json!({ "url": url }), ""))

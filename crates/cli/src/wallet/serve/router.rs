@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use axum::{
-    Extension, Router,
+    Extension, Json, Router,
     body::Bytes,
     extract::{DefaultBodyLimit, Request},
     http::{Method, StatusCode, header},
@@ -17,7 +17,7 @@ use utoipa_axum::router::{OpenApiRouter, UtoipaMethodRouter, UtoipaMethodRouterE
 
 use super::{
     document::{self, SECURITY_SCHEME_NAME},
-    error::HttpError,
+    error::{HttpError, RedactedBody},
     routes,
     service::{Service, acquire_permit},
     tokens::{Caller, Scope},
@@ -120,21 +120,16 @@ pub(super) fn build_router(service: Service) -> Router {
         .with_state(service)
 }
 
-/// Checks the token, the number of requests in progress, and that the wallet has synced.
+/// Checks the token, the number of requests in progress, and that the wallet has synced. It redacts errors.
 async fn admit_request(
     Extension(service): Extension<Service>,
     Extension(RouteScopes(scopes)): Extension<RouteScopes>,
     mut request: Request,
     next: Next,
 ) -> Result<Response, HttpError> {
-    let Some(caller) = service.authenticator.find_caller(request.headers())? else {
-        let error = HttpError::new(
-            StatusCode::UNAUTHORIZED,
-            error_codes::UNAUTHORIZED,
-            "the bearer token is missing, wrong or revoked",
-        );
-        return Ok(([(header::WWW_AUTHENTICATE, "Bearer")], error).into_response());
-    };
+    let caller = service.authenticator.find_caller(request.headers())?;
+    let caller = caller.ok_or_else(HttpError::unauthorized)?;
+    let can_read = caller.can_read();
     caller.check_scopes(&scopes)?;
     request.extensions_mut().insert::<Caller>(caller);
     // A payment can wait for minutes, and must not keep the shop from selling.
@@ -147,5 +142,9 @@ async fn admit_request(
     if !scopes.contains(&Scope::Admin) {
         service.wait_for_first_sync().await?;
     }
-    Ok(next.run(request).await)
+    let mut response = next.run(request).await;
+    Ok(match response.extensions_mut().remove() {
+        Some(RedactedBody(body)) if !can_read => (response.status(), Json(body)).into_response(),
+        _ => response,
+    })
 }

@@ -33,7 +33,7 @@ pub enum Scope {
     Invoice,
     /// Read the balance, the history and all invoices
     Read,
-    /// Pay, and look a payment up by its id
+    /// Pay, and look the status of a payment up by its id
     Spend,
     /// Approve or reject what another token wants to spend
     Approve,
@@ -93,6 +93,19 @@ pub(super) fn format_scopes<'a>(scopes: impl IntoIterator<Item = &'a Scope>) -> 
 }
 
 impl Caller {
+    pub fn can_read(&self) -> bool {
+        self.scopes.contains(&Scope::Read)
+    }
+
+    /// Fails if the token has been revoked since its request arrived.
+    pub fn check_not_revoked(&self, connection: &Connection) -> Result<(), HttpError> {
+        let sql = "SELECT 1 FROM tokens WHERE id = ? AND revoked_at_ms IS NOT NULL";
+        match connection.prepare_cached(sql)?.exists([self.token_id])? {
+            true => Err(HttpError::unauthorized()),
+            false => Ok(()),
+        }
+    }
+
     /// Fails unless the token has one of `scopes`.
     pub fn check_scopes(&self, scopes: &[Scope]) -> Result<(), HttpError> {
         if scopes.iter().any(|scope| self.scopes.contains(scope)) {

@@ -4,11 +4,16 @@
 //!    splitting a payment gains nothing.
 //! 2. A charge against the limit, and an approval, belong to one path, id and list of payees. The
 //!    wallet pays an id once, so a repetition needs no second charge and cannot pay twice.
-//! 3. The charge is durable before anything is spent.
+//! 3. A request is judged before it starts, and again before each of its transactions is stored. Only
+//!    the later check charges the limit, durably. So a refused payment uses none of it, and a
+//!    rejection or a revocation stops a request in progress.
 
+mod lost_charges;
 mod store;
 #[cfg(test)]
 mod tests;
+
+use std::sync::{Arc, Mutex};
 
 use axum::{
     extract::FromRequestParts,
@@ -16,27 +21,44 @@ use axum::{
 };
 use serde::{Deserialize, Serialize};
 use shardnote_protocol::{amount::Amount, text::PaymentId};
-use shardnote_wallet::WalletError;
+use shardnote_wallet::{PaymentOptions, PaymentState, WalletError};
 use utoipa::ToSchema;
 
-use self::store::Verdict;
-pub(super) use self::store::{
-    Approval, ApprovalStatus, decide_approval, expire_approvals, list_approvals, read_approval,
+use self::store::{Stage, Terms, Verdict};
+pub(super) use self::{
+    lost_charges::restore_lost_charges,
+    store::{
+        Approval, ApprovalStatus, decide_approval, expire_approvals, list_approvals, read_approval,
+    },
 };
 use super::{
-    database::get_time_ms,
+    database::{Database, get_time_ms},
     error::HttpError,
     service::Service,
     tokens::{Caller, Scope},
 };
-use crate::wallet::error_codes;
+use crate::wallet::{error_codes, results::PaymentResult};
 
 /// The argument of a handler that spends. The handler calls [`Self::authorize_spending`] after
 /// its checks, and before its first call that can make a transaction.
 pub(super) struct Spender {
     service: Service,
-    caller: Caller,
+    pub caller: Caller,
     path: String,
+}
+
+/// A request that may start. It makes its transactions with [`Self::guard_options`].
+#[must_use]
+#[derive(Clone)]
+pub(super) struct Authorization(Arc<AuthorizationState>);
+
+struct AuthorizationState {
+    database: Database,
+    caller: Caller,
+    /// `None` if the server has no limit.
+    terms: Option<(Terms, Amount)>,
+    /// Why the guard has refused a transaction.
+    refusal: Mutex<Option<HttpError>>,
 }
 
 /// What one request spends.
@@ -81,7 +103,7 @@ impl Spender {
     pub async fn authorize_spending(
         &self,
         describe_spending: impl Future<Output = Result<Spending, HttpError>>,
-    ) -> Result<(), HttpError> {
+    ) -> Result<Authorization, HttpError> {
         self.caller.check_scopes(&[Scope::Spend])?;
         let Service {
             wallet,
@@ -95,18 +117,81 @@ impl Spender {
         if wallet.is_view_only() {
             return Err(WalletError::ViewOnly.into());
         }
-        let Some(limit) = *approval_limit else {
+        let mut terms = None;
+        if let Some(limit) = *approval_limit {
+            terms = Some((Terms::new(describe_spending.await?, &self.path)?, limit));
+            restore_lost_charges(&self.service).await?;
+        }
+        let authorization = Authorization(Arc::new(AuthorizationState {
+            database: database.clone(),
+            caller: self.caller.clone(),
+            terms,
+            refusal: Mutex::default(),
+        }));
+        authorization.run_check(Stage::Admission).await?;
+        Ok(authorization)
+    }
+}
+
+impl Authorization {
+    /// Returns `options` with a guard that judges and charges each transaction.
+    pub fn guard_options(&self, options: &PaymentOptions) -> PaymentOptions {
+        let state = Arc::clone(&self.0);
+        let guard = move || match state.check_spending(Stage::Execution) {
+            Ok(()) => true,
+            Err(refusal) => {
+                *state.refusal.lock().expect("no holder panics") = Some(refusal);
+                false
+            }
+        };
+        PaymentOptions {
+            submission_guard: Some(Arc::new(guard)),
+            ..options.clone()
+        }
+    }
+
+    /// Judges and charges a request that spends without a transaction.
+    pub async fn charge_spending(&self) -> Result<(), HttpError> {
+        self.run_check(Stage::Execution).await
+    }
+
+    /// Returns the guard's refusal, if that has caused `error`.
+    pub fn take_refusal(&self, error: &WalletError) -> Option<HttpError> {
+        let refusal = self.0.refusal.lock().expect("no holder panics").take()?;
+        // The refused transaction is not stored, but earlier ones of a payroll may be.
+        let payment = (error.unfinished_payment())
+            .filter(|&(_, state)| state != PaymentState::Unknown)
+            .map(|(id, state)| PaymentResult::new(id, state));
+        Some(refusal.with_payment(payment))
+    }
+
+    /// Converts the `result` of a call with [`Self::guard_options`].
+    pub fn convert_result<T>(&self, result: Result<T, WalletError>) -> Result<T, HttpError> {
+        result.map_err(|error| self.take_refusal(&error).unwrap_or_else(|| error.into()))
+    }
+
+    async fn run_check(&self, stage: Stage) -> Result<(), HttpError> {
+        let state = Arc::clone(&self.0);
+        let check = tokio::task::spawn_blocking(move || state.check_spending(stage));
+        check.await.expect("no check panics")
+    }
+}
+
+impl AuthorizationState {
+    fn check_spending(&self, stage: Stage) -> Result<(), HttpError> {
+        let verdict = self.database.run_blocking_transaction(|transaction| {
+            self.caller.check_not_revoked(transaction)?;
+            let Some((terms, limit)) = &self.terms else {
+                return Ok(None);
+            };
+            let (caller, now_ms) = (&self.caller, get_time_ms());
+            let verdict = store::judge_spending(transaction, terms, caller, *limit, stage, now_ms)?;
+            Ok(Some((verdict, *limit)))
+        });
+        let Some((verdict, limit)) = verdict? else {
             return Ok(());
         };
-        let (spending, caller, path) = (
-            describe_spending.await?,
-            self.caller.clone(),
-            self.path.clone(),
-        );
-        let verdict = database.run_transaction(move |transaction| {
-            store::judge_spending(transaction, spending, &path, &caller, limit, get_time_ms())
-        });
-        let (code, message, approval_id) = match verdict.await? {
+        let (code, message, approval_id) = match verdict {
             Verdict::Allowed => return Ok(()),
             Verdict::Pending(approval_id) => (
                 error_codes::APPROVAL_REQUIRED,

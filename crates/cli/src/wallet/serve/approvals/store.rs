@@ -11,13 +11,35 @@ use crate::wallet::serve::{database::read_json, error::HttpError, tokens::Caller
 
 /// How long a charge counts, and how long a pending, approved or rejected approval applies.
 pub(super) const WINDOW_MS: i64 = 24 * 60 * 60 * 1000;
+/// How long an expired approval keeps its payees.
+pub(super) const PAYEE_RETENTION_MS: i64 = 90 * WINDOW_MS;
 /// The limits of one token's pending approvals.
 pub(super) const MAX_PENDING_COUNT: i64 = 1000;
 const MAX_PENDING_PAYEE_COUNT: i64 = 500_000;
 
 const COLUMNS: &str =
     "id, path, payment_id, amount, json_quote(status) AS status, requested_by, decided_by,
-    created_at_ms, expires_at_ms, payee_count";
+    created_at_ms, expires_at_ms, payee_count, is_whole_balance";
+
+/// A [`Spending`] in the form that is stored.
+pub(super) struct Terms {
+    digest: [u8; 32],
+    path: String,
+    payment_id: String,
+    amount: i64,
+    is_whole_balance: bool,
+    payee_count: i64,
+    /// A JSON array.
+    payees: String,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Stage {
+    /// The request may still fail, so it is not charged.
+    Admission,
+    /// The request is about to spend.
+    Execution,
+}
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(super) enum Verdict {
@@ -43,8 +65,10 @@ pub struct Approval {
     pub path: String,
     /// Its idempotency key.
     pub payment_id: String,
-    /// What it pays. A payment with `all` pays the balance at the time of its proof.
+    /// What it pays. With `all`, the balance at the time of the first request.
     pub amount: Amount,
+    /// Whether it pays the whole balance at the time of its proof, which can exceed `amount`.
+    pub all: bool,
     pub status: ApprovalStatus,
     /// The name of a token.
     pub requested_by: String,
@@ -53,7 +77,7 @@ pub struct Approval {
     /// From this time, repeating the request opens a new approval.
     pub expires_at_ms: i64,
     pub payee_count: u32,
-    /// Absent in a list and in a webhook.
+    /// Absent in a list, in a webhook, and from 90 days after the expiry.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub payees: Option<Vec<SpendingPayee>>,
 }
@@ -64,6 +88,7 @@ fn read_row(row: &Row) -> rusqlite::Result<Approval> {
         path: row.get("path")?,
         payment_id: row.get("payment_id")?,
         amount: Amount(row.get::<_, i64>("amount")?.cast_unsigned()),
+        all: row.get("is_whole_balance")?,
         status: read_json(row, "status")?,
         requested_by: row.get("requested_by")?,
         decided_by: row.get("decided_by")?,
@@ -74,34 +99,73 @@ fn read_row(row: &Row) -> rusqlite::Result<Approval> {
     })
 }
 
-/// Charges `spending` against `limit` if it fits, and otherwise finds or opens its approval.
-pub(super) fn judge_spending(
-    connection: &Connection,
-    mut spending: Spending,
-    path: &str,
-    caller: &Caller,
-    limit: Amount,
-    now_ms: i64,
-) -> Result<Verdict, HttpError> {
-    let amount = i64::try_from(spending.due_amount.max(spending.fees).0)
-        .map_err(HttpError::from_field("amount"))?;
-    if amount == 0 {
-        return Ok(Verdict::Allowed);
+impl Terms {
+    pub fn new(mut spending: Spending, path: &str) -> Result<Self, HttpError> {
+        spending.payees.sort();
+        let (payment_id, payees) = (spending.id.to_string(), json!(spending.payees).to_string());
+        // The whole balance changes with each incoming payment, so its amount is not among the terms.
+        let digest = if spending.is_whole_balance {
+            let payees =
+                Vec::from_iter(spending.payees.iter().map(|payee| (&payee.to, &payee.memo)));
+            Digest::from_value(
+                "shardnote 5 whole balance terms",
+                &(path, &payment_id, payees),
+            )
+        } else {
+            Digest::from_value("shardnote 4 spending terms", &(path, &payment_id, &payees))
+        };
+        Ok(Self {
+            digest: digest.0,
+            path: path.into(),
+            payment_id,
+            amount: i64::try_from(spending.due_amount.max(spending.fees).0)
+                .map_err(HttpError::from_field("amount"))?,
+            is_whole_balance: spending.is_whole_balance,
+            payee_count: spending.payees.len() as i64,
+            payees,
+        })
     }
+}
+
+fn delete_expired_rows(connection: &Connection, now_ms: i64) -> rusqlite::Result<()> {
     connection.execute("DELETE FROM charges WHERE expires_at_ms <= ?", [now_ms])?;
     connection.execute(
         "DELETE FROM approvals WHERE expires_at_ms <= ? AND status = 'pending'",
         [now_ms],
     )?;
-    spending.payees.sort();
-    let (payment_id, payees) = (spending.id.to_string(), json!(spending.payees).to_string());
-    let terms_digest =
-        Digest::from_value("shardnote 4 spending terms", &(path, &payment_id, &payees)).0;
+    connection.execute(
+        "UPDATE approvals SET payees = 'null' WHERE expires_at_ms <= ? AND payees != 'null'",
+        [now_ms - PAYEE_RETENTION_MS],
+    )?;
+    Ok(())
+}
 
+/// Allows `terms` if they fit in `limit`, and otherwise finds or opens their approval.
+pub(super) fn judge_spending(
+    connection: &Connection,
+    terms: &Terms,
+    caller: &Caller,
+    limit: Amount,
+    stage: Stage,
+    now_ms: i64,
+) -> Result<Verdict, HttpError> {
+    let Terms {
+        digest: terms_digest,
+        path,
+        payment_id,
+        amount,
+        is_whole_balance,
+        payee_count,
+        payees,
+    } = terms;
+    if *amount == 0 {
+        return Ok(Verdict::Allowed);
+    }
+    delete_expired_rows(connection, now_ms)?;
     let known_approval = connection.query_row(
         &format!(
             "SELECT {COLUMNS} FROM approvals
-             WHERE terms_digest = ? AND expires_at_ms > ? AND (amount >= ? OR status = 'rejected')
+             WHERE terms_digest = ? AND expires_at_ms > ? AND (amount >= ? OR is_whole_balance OR status = 'rejected')
              ORDER BY status = 'rejected' DESC, status = 'approved' DESC"
         ),
         params![terms_digest, now_ms, amount],
@@ -114,33 +178,32 @@ pub(super) fn judge_spending(
             ApprovalStatus::Rejected => Verdict::Rejected(id),
         });
     }
-    if !spending.is_whole_balance && charge_limit(connection, &terms_digest, amount, limit, now_ms)?
-    {
+    if !is_whole_balance && charge_limit(connection, terms_digest, *amount, limit, stage, now_ms)? {
         return Ok(Verdict::Allowed);
     }
 
-    let payee_count = spending.payees.len() as i64;
-    check_pending_count(connection, caller, payee_count)?;
+    check_pending_count(connection, caller, *payee_count)?;
     let id = hex::encode(rand::random::<[u8; 12]>());
     let approval = connection.query_row(
         &format!(
             "INSERT INTO approvals (id, terms_digest, path, payment_id, amount, status, requester_id, requested_by,
-                 created_at_ms, expires_at_ms, payee_count, payees)
-             VALUES (?, ?, ?, ?, ?, 'pending', ?, ?, ?, ?, ?, ?) RETURNING {COLUMNS}"
+                 created_at_ms, expires_at_ms, payee_count, payees, is_whole_balance)
+             VALUES (?, ?, ?, ?, ?, 'pending', ?, ?, ?, ?, ?, ?, ?) RETURNING {COLUMNS}"
         ),
-        params![id, terms_digest, path, payment_id, amount, caller.token_id, caller.name, now_ms, now_ms + WINDOW_MS, payee_count, payees],
+        params![id, terms_digest, path, payment_id, amount, caller.token_id, caller.name, now_ms, now_ms + WINDOW_MS, payee_count, payees, is_whole_balance],
         read_row,
     )?;
     webhooks::announce_approval(connection, &approval)?;
     Ok(Verdict::Pending(id))
 }
 
-/// Returns whether `amount` fits. A repetition renews its charge, because it may be the attempt that pays.
+/// Returns whether `amount` fits, and charges it at [`Stage::Execution`]. A repetition renews its charge.
 fn charge_limit(
     connection: &Connection,
     terms_digest: &[u8; 32],
     amount: i64,
     limit: Amount,
+    stage: Stage,
     now_ms: i64,
 ) -> rusqlite::Result<bool> {
     let (total, own_charge): (i64, i64) = connection.query_row(
@@ -151,7 +214,7 @@ fn charge_limit(
     let new_total = (total - own_charge).checked_add(amount);
     let fits =
         amount <= own_charge || new_total.is_some_and(|total| total.cast_unsigned() <= limit.0);
-    if fits {
+    if fits && stage == Stage::Execution {
         connection.execute(
             "REPLACE INTO charges (terms_digest, amount, expires_at_ms) VALUES (?, ?, ?)",
             params![terms_digest, amount.max(own_charge), now_ms + WINDOW_MS],

@@ -1,10 +1,14 @@
+use std::{fs, process::Command};
+
+use axum::http::{HeaderMap, header};
+use base64::{Engine, engine::general_purpose::STANDARD};
 use rusqlite::Connection;
 
 use super::{
-    store::{MAX_PENDING_COUNT, WINDOW_MS, judge_spending},
+    store::{MAX_PENDING_COUNT, PAYEE_RETENTION_MS, WINDOW_MS, judge_spending},
     *,
 };
-use crate::wallet::serve::{database::create_test_connection, tokens};
+use crate::wallet::serve::{database::create_test_connection, tokens, webhooks};
 
 const LIMIT: Amount = Amount(100);
 
@@ -50,12 +54,16 @@ impl Fixture {
     }
 
     fn judge(&self, spending: Spending) -> Result<Verdict, HttpError> {
+        self.judge_stage(spending, Stage::Execution)
+    }
+
+    fn judge_stage(&self, spending: Spending, stage: Stage) -> Result<Verdict, HttpError> {
         judge_spending(
             &self.connection,
-            spending,
-            "/v1/payments",
+            &Terms::new(spending, "/v1/payments")?,
             &build_caller(1),
             LIMIT,
+            stage,
             self.now_ms,
         )
     }
@@ -179,6 +187,118 @@ fn revoking_either_token_ends_an_approval() {
             id
         );
     }
+}
+
+#[test]
+fn only_an_execution_uses_the_limit() {
+    let fixture = Fixture::new();
+    let admit = |id| fixture.judge_stage(build_spending(id, &[("x", 60)]), Stage::Admission);
+    assert_eq!(admit("a").unwrap(), Verdict::Allowed);
+    assert_eq!(admit("b").unwrap(), Verdict::Allowed);
+    assert!(fixture.is_allowed("b", &[("x", 60)]));
+    assert!(!fixture.is_allowed("a", &[("x", 60)]));
+    assert!(matches!(admit("c").unwrap(), Verdict::Pending(_)));
+}
+
+#[test]
+fn approval_of_the_whole_balance_outlasts_an_incoming_payment() {
+    let fixture = Fixture::new();
+    let build_all = |to, amount| Spending {
+        is_whole_balance: true,
+        ..build_spending("a", &[(to, amount)])
+    };
+    let id = fixture.open_approval(build_all("x", 200));
+    assert_eq!(fixture.open_approval(build_all("x", 210)), id);
+    assert!(
+        fixture
+            .decide(&id, ApprovalStatus::Approved, 2)
+            .unwrap()
+            .all
+    );
+    assert_eq!(
+        fixture.judge(build_all("x", 220)).unwrap(),
+        Verdict::Allowed
+    );
+    assert_ne!(fixture.open_approval(build_all("y", 200)), id);
+    // An approval of an amount does not cover the balance, nor the reverse.
+    let exact_id = fixture.open_approval(build_spending("a", &[("x", 200)]));
+    assert!(!read_approval(&fixture.connection, &exact_id).unwrap().all);
+}
+
+#[test]
+fn expired_approval_loses_its_payees() {
+    let mut fixture = Fixture::new();
+    let id = fixture.open_approval(build_spending("a", &[("x", 200)]));
+    fixture.decide(&id, ApprovalStatus::Approved, 2).unwrap();
+    for (age_ms, has_payees) in [(PAYEE_RETENTION_MS - 1, true), (PAYEE_RETENTION_MS, false)] {
+        fixture.now_ms = WINDOW_MS + age_ms;
+        assert!(fixture.is_allowed("b", &[("x", 1)]));
+        let approval = read_approval(&fixture.connection, &id).unwrap();
+        assert_eq!(approval.payees.is_some(), has_payees);
+    }
+}
+
+/// The fixture has a limit of 50.00, a charge of 30.00 and a pending approval of 60.00.
+#[test]
+fn database_of_version_1_opens_whole() {
+    let root = tempfile::tempdir().unwrap();
+    let archive = concat!(
+        env!("CARGO_MANIFEST_DIR"),
+        "/tests/fixtures/v6/server.tar.xz"
+    );
+    let mut command = Command::new("tar");
+    command.args(["--extract", "--xz", "--no-same-owner", "--file", archive]);
+    assert!(command.current_dir(root.path()).status().unwrap().success());
+    let read_text = |name| fs::read_to_string(root.path().join(name)).unwrap();
+    let database = Database::open(&root.path().join("store")).unwrap();
+    let connection = database.open_reader().unwrap();
+
+    let credentials = format!("Bearer {}", read_text("clerk.token").trim());
+    let headers = HeaderMap::from_iter([(header::AUTHORIZATION, credentials.parse().unwrap())]);
+    let authenticator = tokens::Authenticator::new(&database, "unused").unwrap();
+    let clerk = authenticator.find_caller(&headers).unwrap().unwrap();
+    assert!(clerk.scopes == [Scope::Invoice, Scope::Spend].into());
+    assert!(
+        tokens::list_tokens(&connection).unwrap().tokens[1]
+            .revoked_at_ms
+            .is_some()
+    );
+
+    let webhook = webhooks::list_webhooks(&connection)
+        .unwrap()
+        .webhooks
+        .remove(0);
+    assert_eq!((webhook.name.as_str(), webhook.pending_count), ("shop", 1));
+    let sql = "SELECT secret, body, start_cursor > 0, has_all_charges FROM webhooks, messages, limit_state";
+    let (secret, body, has_cursor, has_all_charges): ([u8; 32], String, bool, bool) =
+        (connection.query_row(sql, [], |row| row.try_into())).unwrap();
+    assert_eq!(
+        format!("whsec_{}\n", STANDARD.encode(secret)),
+        read_text("webhook.secret")
+    );
+    assert!(body.contains("order-1") && has_cursor && has_all_charges);
+
+    let approval = list_approvals(&connection, 0).unwrap().remove(0);
+    let judge = |id, amount| {
+        let spending = build_spending(id, &[(read_text("payee.txt").trim(), amount)]);
+        let (terms, now_ms) = (
+            Terms::new(spending, "/v1/payments").unwrap(),
+            approval.created_at_ms,
+        );
+        judge_spending(
+            &connection,
+            &terms,
+            &clerk,
+            Amount(5000),
+            Stage::Admission,
+            now_ms,
+        )
+        .unwrap()
+    };
+    assert_eq!(judge("open", 6000), Verdict::Pending(approval.id.clone()));
+    assert_eq!(judge("charged", 3000), Verdict::Allowed);
+    assert_eq!(judge("rest", 2000), Verdict::Allowed);
+    assert_ne!(judge("excess", 2001), Verdict::Allowed);
 }
 
 #[test]

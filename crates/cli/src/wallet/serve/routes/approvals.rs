@@ -59,7 +59,8 @@ async fn approve_spending(
 
 /// Refuses the request for 24 hours
 ///
-/// It also withdraws an approval, but stops no request that is in progress.
+/// It also withdraws an approval, and stops a request in progress before its next transaction.
+/// A transaction that is already stored can still arrive; cancel its payment.
 #[utoipa::path(post, path = "/v1/approvals/{id}/reject", responses((status = 200, body = Approval)))]
 async fn reject_spending(
     State(service): State<Service>,

@@ -2,6 +2,7 @@
 
 use axum::extract::{DefaultBodyLimit, State};
 use serde::{Deserialize, Serialize};
+use serde_json::Value;
 use shardnote_protocol::{amount::Amount, digest::Digest, text::Memo};
 use shardnote_wallet::{
     PaymentOptions, WalletError,
@@ -66,7 +67,7 @@ struct ClaimPage {
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 struct LinkSelection {
-    /// Selects all codes of a page. It excludes `reference`.
+    /// Selects all codes of a page, and needs the scope `read` too. It excludes `reference`.
     page: Option<u32>,
     reference: Option<String>,
     /// Makes links that open the web wallet there.
@@ -75,7 +76,8 @@ struct LinkSelection {
 
 #[derive(Serialize, ToSchema)]
 struct ClaimLinks {
-    codes: Vec<ClaimLink>,
+    #[schema(value_type = Vec<ClaimLink>)]
+    codes: Vec<Value>,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -150,7 +152,7 @@ async fn fund_claims(
     spender: Spender,
     Path(id): Path<String>,
     Json(body): Json<NewClaims>,
-) -> Reply<FundingSummary> {
+) -> Reply<Value> {
     let (claims, set_id) = (service.wallet.claims(), id.parse::<ClaimSetId>()?);
     let mut rows = Vec::new();
     for (row, line_number) in body.rows.iter().zip(1..) {
@@ -170,17 +172,17 @@ async fn fund_claims(
     if body.dry_run {
         plan.check_digest(approved_digest)?;
         claims.compare_rows(&plan, read_rows(), &options).await?;
-        return Ok(Json(summary));
+        return Ok(spender.caller.redact_result(summary, &[]));
     }
     let approved = plan.approve_run(approved_digest)?;
     let fees = Amount(summary.redemption_fees.0.saturating_add(summary.fees.0));
     let payees = (body.rows.into_iter()).map(|row| (row.reference, row.amount));
     let spending = describe_spending(&id, summary.due_total, fees, payees);
-    spender.authorize_spending(async { spending }).await?;
-    claims
-        .fund_codes(approved, read_rows(), &options, drop)
-        .await?;
-    Ok(Json(summary))
+    let authorization = spender.authorize_spending(async { spending }).await?;
+    let options = authorization.guard_options(&options);
+    let funding = claims.fund_codes(approved, read_rows(), &options, drop);
+    authorization.convert_result(funding.await)?;
+    Ok(spender.caller.redact_result(summary, &[]))
 }
 
 /// Totals a set of claim codes by status
@@ -226,26 +228,32 @@ async fn export_claim_links(
         .transpose())
     .map_err(HttpError::from_field("web_wallet_url"))?;
     let entries = match (body.page, &body.reference) {
-        (Some(page_index), None) => claims.fetch_page(&set_id, page_index).await?,
+        (Some(page_index), None) => {
+            spender.caller.check_scopes(&[Scope::Read])?;
+            claims.fetch_page(&set_id, page_index).await?
+        }
         (None, Some(reference)) => {
             let reference = parse_reference(reference, "reference")?;
             vec![claims.fetch_code(&set_id, &reference).await?.0]
         }
         _ => return Err(HttpError::from_field("page")("give either it or reference")),
     };
-    let unspent_entries = entries.iter().filter(|entry| entry.spent_at_ms.is_none());
-    let due_amount = Amount(unspent_entries.map(|entry| entry.value.0).sum());
+    // The link of a spent code still shows its amount, so it is free only for a token that may read.
+    let can_read = spender.caller.can_read();
+    let due_entries = (entries.iter()).filter(|entry| entry.spent_at_ms.is_none() || !can_read);
+    let due_amount = Amount(due_entries.map(|entry| entry.value.0).sum());
     let payees = (entries.iter()).map(|entry| (entry.reference.clone(), entry.amount));
     let spending = describe_spending(&id, due_amount, Amount(0), payees);
-    spender.authorize_spending(async { spending }).await?;
+    let authorization = spender.authorize_spending(async { spending }).await?;
     let secrets = claims.derive_codes(&set_id, &entries).await?;
+    authorization.charge_spending().await?;
     let codes = (entries.into_iter().zip(secrets)).map(|(code, secret)| ClaimLink {
         code,
         link: secret.to_link(service.wallet.genesis().id(), url.as_deref()),
     });
-    Ok(Json(ClaimLinks {
-        codes: codes.collect(),
-    }))
+    let codes = codes.map(|link| spender.caller.redact_result(link, &[]).0);
+    let codes = codes.collect();
+    Ok(Json(ClaimLinks { codes }))
 }
 
 /// Takes back the money of claim codes that are not redeemed, and waits
@@ -255,7 +263,7 @@ async fn reclaim_claims(
     spender: Spender,
     Path(id): Path<String>,
     Json(body): Json<NewReclamation>,
-) -> Reply<Reclamation> {
+) -> Reply<Value> {
     let (claims, set_id) = (service.wallet.claims(), id.parse::<ClaimSetId>()?);
     if body.all != body.references.is_empty() {
         return Err(HttpError::from_field("references")(
@@ -275,16 +283,14 @@ async fn reclaim_claims(
         let payees = (body.references.into_iter()).map(|reference| (reference, Amount(0)));
         describe_spending(&id, Amount(0), fees, payees)
     };
-    spender.authorize_spending(describe_fees).await?;
+    let authorization = spender.authorize_spending(describe_fees).await?;
     let (references, options) = (
         (!body.all).then_some(&references[..]),
-        PaymentOptions::default(),
+        authorization.guard_options(&PaymentOptions::default()),
     );
-    Ok(Json(
-        claims
-            .reclaim_codes(&set_id, references, &options, |_| {})
-            .await?,
-    ))
+    let result = (claims.reclaim_codes(&set_id, references, &options, |_| {})).await;
+    let reclamation = authorization.convert_result(result)?;
+    Ok(spender.caller.redact_result(reclamation, &[]))
 }
 
 /// Pays a claim code into this wallet, and waits until that is settled
@@ -301,9 +307,8 @@ async fn redeem_claim(
     // An approver must not see the code.
     let digest = Digest::from_value("shardnote 4 redemption id", &code);
     let spending = describe_spending(&hex::encode(&digest.0[..16]), Amount(0), genesis.fee, []);
-    spender.authorize_spending(async { spending }).await?;
-    let options = PaymentOptions::default();
-    Ok(Json(
-        service.wallet.claims().redeem_code(&code, &options).await?,
-    ))
+    let authorization = spender.authorize_spending(async { spending }).await?;
+    let options = authorization.guard_options(&PaymentOptions::default());
+    let result = service.wallet.claims().redeem_code(&code, &options).await;
+    authorization.convert_result(result).map(Json)
 }

@@ -40,7 +40,8 @@ struct HistoryPageQuery {
     /// before it answers 400 unknown_cursor.
     #[serde(default)]
     after: u64,
-    /// Also lists each refund, as a further entry with `is_refund`. Use one value for all pages.
+    /// Lists only what a block has saved, and each refund as a further entry with `is_refund`. Use one
+    /// value for all pages.
     #[serde(default)]
     events: bool,
 }
@@ -71,8 +72,8 @@ pub(super) fn add_routes(api: &mut Api) {
 
 /// Returns up to 1,000 entries of the history, oldest first
 ///
-/// A pending payment is listed again once it is saved. A saved one keeps its position, so pass
-/// `events` to learn of its refund.
+/// Without `events`, a pending payment is listed again once it is saved, and a saved one keeps its
+/// position when it is refunded. So pass `events` for bookkeeping.
 #[utoipa::path(get, path = "/v1/payments", params(HistoryPageQuery), responses((status = 200, body = HistoryPage)))]
 async fn list_payments(
     State(service): State<Service>,

@@ -1,7 +1,8 @@
 //! Payments to one payee, and the lookup and cancellation of any own payment.
 
-use axum::extract::State;
+use axum::{Extension, extract::State};
 use serde::Deserialize;
+use serde_json::Value;
 use shardnote_protocol::{amount::Amount, request::RequestKind, text::PaymentId};
 use shardnote_wallet::{
     Outcome, PaymentIdOrigin, PaymentOptions, PaymentRequest, PaymentState, SyncState, Transfer,
@@ -13,12 +14,12 @@ use utoipa_axum::routes;
 use crate::wallet::{
     results::{LookupResult, PaymentResult},
     serve::{
-        approvals::{Spender, Spending, SpendingPayee},
+        approvals::{Authorization, Spender, Spending, SpendingPayee},
         error::HttpError,
         extract::{IdempotencyKey, Json, Path, Query, Reply, WaitQuery, parse_id, parse_memo},
         router::Api,
         service::Service,
-        tokens::Scope,
+        tokens::{Caller, Scope},
     },
 };
 
@@ -56,19 +57,19 @@ async fn find_state(wallet: &Wallet, id: &PaymentId) -> Result<Option<PaymentSta
 /// Fails unless `spender` may make `request`, which pays only `payee`.
 pub(super) async fn authorize_transfer(
     wallet: &Wallet,
-    spender: Spender,
+    spender: &Spender,
     request: &PaymentRequest,
     payee: SpendingPayee,
     is_whole_balance: bool,
     options: &PaymentOptions,
-) -> Result<(), HttpError> {
+) -> Result<Authorization, HttpError> {
     let (amount, mut live_state) = (payee.amount, None);
     let describe_spending = async {
         let (state, fee) = (find_state(wallet, &request.id).await?, wallet.genesis().fee);
         let is_final = state.is_some_and(PaymentState::is_final);
         live_state =
             state.filter(|state| matches!(state, PaymentState::Stored(status) if status.is_live()));
-        // A payment that lacks funds fails here, and uses none of the limit. A quote syncs and waits.
+        // A payment that lacks funds fails here, and opens no approval. A quote syncs and waits.
         if !is_final
             && live_state.is_none()
             && wallet.get_balance().await?.private.0 < amount.0.saturating_add(fee.0)
@@ -83,12 +84,10 @@ pub(super) async fn authorize_transfer(
             payees: vec![payee],
         })
     };
-    if let Err(error) = spender.authorize_spending(describe_spending).await {
-        return Err(
-            error.with_payment(live_state.map(|state| PaymentResult::new(&request.id, state)))
-        );
-    }
-    Ok(())
+    let authorization = spender.authorize_spending(describe_spending).await;
+    authorization.map_err(|error| {
+        error.with_payment(live_state.map(|state| PaymentResult::new(&request.id, state)))
+    })
 }
 
 /// Pays one payee and waits
@@ -111,7 +110,7 @@ async fn create_payment(
     key: Option<IdempotencyKey>,
     Query(query): Query<WaitQuery>,
     Json(body): Json<NewPayment>,
-) -> Reply<PaymentResult> {
+) -> Reply<Value> {
     let wallet = &service.wallet;
     let options = PaymentOptions {
         omits_return_address: body.no_return_address,
@@ -148,22 +147,29 @@ async fn create_payment(
     let (request, amount) = wallet.prepare_transfer(transfer, &options).await?;
     let memo = body.memo.unwrap_or_default();
     let payee = SpendingPayee { to, amount, memo };
-    authorize_transfer(wallet, spender, &request, payee, body.all, &options).await?;
-    let result = PaymentResult::from_outcome(&wallet.pay(&request, &options).await?);
+    let authorization =
+        authorize_transfer(wallet, &spender, &request, payee, body.all, &options).await?;
+    let outcome = (wallet.pay(&request, &authorization.guard_options(&options))).await;
+    let result = PaymentResult::from_outcome(&authorization.convert_result(outcome)?);
     // A concurrent payment can reduce the whole balance after its amount was computed.
     let part = wallet.list_payment_parts(&request.id).await?.pop();
-    Ok(Json(PaymentResult {
+    let result = PaymentResult {
         amount: Some(part.map_or(amount, |part| Amount(part.amount))),
         ..result
-    }))
+    };
+    let supplied_key = (!body.all).then_some("amount");
+    Ok(spender
+        .caller
+        .redact_result(result, supplied_key.as_slice()))
 }
 
 /// Returns the latest attempt of each part of an own payment or payroll
 #[utoipa::path(get, path = "/v1/payments/{id}", responses((status = 200, body = LookupResult)))]
 async fn get_payment(
     State(service): State<Service>,
+    Extension(caller): Extension<Caller>,
     Path(id): Path<String>,
-) -> Reply<LookupResult> {
+) -> Reply<Value> {
     let (wallet, id) = (&service.wallet, parse_id(&id)?);
     // The wallet has passed no fence since the request arrived.
     let stored_state = SyncState {
@@ -183,7 +189,7 @@ async fn get_payment(
         };
         lookup = LookupResult::read(wallet, &id, state).await;
     }
-    Ok(Json(lookup?))
+    Ok(caller.redact_result(lookup?, &[]))
 }
 
 /// Makes it final, for one fee, that no copy of the wallet pays what is unpaid of a payment or payroll
@@ -196,7 +202,7 @@ async fn cancel_payment(
     State(service): State<Service>,
     spender: Spender,
     Path(id): Path<String>,
-) -> Reply<LookupResult> {
+) -> Reply<Value> {
     let (wallet, id) = (&service.wallet, parse_id(&id)?);
     let describe_spending = async {
         let is_final = (find_state(wallet, &id).await?).is_some_and(PaymentState::is_final);
@@ -212,10 +218,10 @@ async fn cancel_payment(
             payees: Vec::new(),
         })
     };
-    spender.authorize_spending(describe_spending).await?;
-    wallet
-        .cancel_payment(&id, &PaymentOptions::default())
-        .await?;
+    let authorization = spender.authorize_spending(describe_spending).await?;
+    let options = authorization.guard_options(&PaymentOptions::default());
+    authorization.convert_result(wallet.cancel_payment(&id, &options).await)?;
     let state = wallet.read_sync_state().await?;
-    Ok(Json(LookupResult::read(wallet, &id, state).await?))
+    let lookup = LookupResult::read(wallet, &id, state).await?;
+    Ok(spender.caller.redact_result(lookup, &[]))
 }

@@ -2,17 +2,19 @@
 
 use axum::extract::{DefaultBodyLimit, State};
 use serde::Deserialize;
+use serde_json::Value;
 use shardnote_protocol::amount::Amount;
 use shardnote_wallet::{Employee, NamedWages, PaymentOptions, PayrollControl, Wage, WalletError};
 use utoipa::ToSchema;
 use utoipa_axum::{router::UtoipaMethodRouterExt, routes};
 
 use crate::wallet::{
-    results::PayrollResult,
+    results::{Failure, PayrollResult},
     serve::{
         approvals::{Spender, Spending, SpendingPayee},
         error::HttpError,
         extract::{IdempotencyKey, Json, Query, Reply, WaitQuery, parse_memo},
+        redaction::redact_error,
         router::Api,
         service::Service,
         tokens::Scope,
@@ -72,7 +74,7 @@ async fn create_payroll(
     IdempotencyKey(id): IdempotencyKey,
     Query(query): Query<WaitQuery>,
     Json(body): Json<NewPayroll>,
-) -> Reply<PayrollResult> {
+) -> Reply<Value> {
     let wallet = &service.wallet;
     let options = PaymentOptions {
         repay_refunded: body.repay_refunded,
@@ -115,11 +117,18 @@ async fn create_payroll(
         has_unread_names: false,
     };
     let plan = wallet.plan_named_payroll(Some(id), wages, &options).await?;
+    let caller = &spender.caller;
+    control.check_plan(&plan)?;
     if body.dry_run {
-        control.check_plan(&plan)?;
-        return Ok(Json(PayrollResult::read(wallet, &plan).await?));
+        return Ok(caller.redact_result(PayrollResult::read(wallet, &plan).await?, &[]));
     }
-    control.check_unattended_run(&plan, None)?;
+    // The review compares with earlier wages, so its refusal must not precede that of the limit
+    // for a token that could search for them.
+    let review = control.check_unattended_run(&plan, None);
+    let deferred_review = match caller.can_read() {
+        true => Ok(review?),
+        false => review,
+    };
     let describe_spending = async {
         let payees = (body.payments.into_iter()).map(|wage| SpendingPayee {
             to: wage.to,
@@ -134,11 +143,17 @@ async fn create_payroll(
             payees: payees.collect(),
         })
     };
-    spender.authorize_spending(describe_spending).await?;
-    let outcome = wallet.run_payroll(&plan, &options).await;
-    Ok(Json(
-        PayrollResult::read(wallet, &plan)
-            .await?
-            .with_outcome(outcome),
-    ))
+    let authorization = spender.authorize_spending(describe_spending).await?;
+    deferred_review?;
+    let outcome = (wallet.run_payroll(&plan, &authorization.guard_options(&options))).await;
+    let failure = match &outcome {
+        Ok(()) => None,
+        Err(error) => match authorization.take_refusal(error) {
+            Some(refusal) => return Err(refusal),
+            None if caller.can_read() => Some(Failure::new(error)),
+            None => Some(redact_error(error)),
+        },
+    };
+    let result = PayrollResult::read(wallet, &plan).await?;
+    Ok(caller.redact_result(result.with_outcome(failure), &[]))
 }

@@ -2,6 +2,7 @@
 
 use axum::{Extension, extract::State};
 use serde::{Deserialize, Serialize};
+use serde_json::Value;
 use shardnote_protocol::amount::Amount;
 use shardnote_wallet::{PaymentOptions, RefundTerms, SaleEntry, SaleSelector, WalletError};
 use utoipa::ToSchema;
@@ -114,10 +115,12 @@ async fn create_refund(
     IdempotencyKey(key): IdempotencyKey,
     Query(query): Query<WaitQuery>,
     Json(body): Json<NewRefund>,
-) -> Reply<RefundResult> {
+) -> Reply<Value> {
     let wallet = &service.wallet;
     let options = PaymentOptions {
         accepts_wait_timeout: true,
+        // Otherwise a binary search with refused refunds would find the amount of any sale.
+        defers_refund_check: !spender.caller.can_read(),
         ..query.build_options()
     };
     let terms = RefundTerms {
@@ -144,7 +147,10 @@ async fn create_refund(
         amount: *amount,
         memo: refund.transfer.memo.to_string(),
     };
-    authorize_transfer(wallet, spender, request, payee, false, &options).await?;
-    let outcome = wallet.pay(request, &options).await?;
-    Ok(Json(prepared.read_result(wallet, outcome).await?))
+    let authorization =
+        authorize_transfer(wallet, &spender, request, payee, false, &options).await?;
+    let outcome = (wallet.pay(request, &authorization.guard_options(&options))).await;
+    let result = prepared.read_result(wallet, authorization.convert_result(outcome)?);
+    let supplied_key = body.amount.map(|_| "amount");
+    Ok((spender.caller).redact_result(result.await?, supplied_key.as_slice()))
 }

@@ -21,15 +21,14 @@ pub(super) fn add_routes(api: &mut Api) {
 ///
 /// Messages follow the Standard Webhooks specification, and have `type`, `timestamp` and `data`.
 /// The data is a Request for `invoice.paid`, a HistoryEntry for `payment.received`, and an Approval
-/// for `approval.requested`. Repeating the request returns the same secret.
+/// for `approval.requested`. Repeating the request returns the same secret. In a wallet that is restored
+/// from a backup, the name of an earlier webhook continues where that was.
 #[utoipa::path(post, path = "/v1/webhooks", responses((status = 200, body = CreatedWebhook)))]
 async fn create_webhook(
     State(service): State<Service>,
     Json(body): Json<NewWebhook>,
 ) -> Reply<CreatedWebhook> {
-    let height = service.wallet.read_sync_state().await?.height;
-    let webhook = (service.database)
-        .run_transaction(move |transaction| webhooks::create_webhook(transaction, &body, height));
+    let webhook = webhooks::create_webhook(&service.wallet, &service.feed, &service.database, body);
     webhook.await.map(Json)
 }
 
@@ -47,8 +46,7 @@ async fn delete_webhook(
     State(service): State<Service>,
     Path(name): Path<String>,
 ) -> Reply<WebhookEntry> {
-    let entry = (service.database)
-        .run_transaction(move |transaction| webhooks::delete_webhook(transaction, &name));
+    let entry = webhooks::delete_webhook(&service.wallet, &service.database, name);
     entry.await.map(Json)
 }
 

@@ -15,6 +15,7 @@ use hyper_util::{
     client::legacy::{Client, connect::HttpConnector},
     rt::{TokioExecutor, TokioTimer},
 };
+use jiff::{Timestamp, fmt::rfc2822::DateTimeParser};
 use sha2::Sha256;
 use shardnote_command::get_unix_time_ms;
 use tokio::time::{Instant, timeout_at};
@@ -37,7 +38,17 @@ pub(super) struct DeliveryFailure {
     pub cause: String,
     /// The receiver wants no more messages.
     pub is_gone: bool,
+    /// The status concerns the receiver and not the message, so all messages wait.
+    pub is_overloaded: bool,
     pub retry_after: Duration,
+}
+
+/// Parses the seconds or the date of a `Retry-After` (RFC 9110, section 10.2.3).
+fn parse_retry_after(text: &str, now: Timestamp) -> Option<Duration> {
+    text.parse().map(Duration::from_secs).ok().or_else(|| {
+        let date = DateTimeParser::new().parse_timestamp(text).ok()?;
+        date.duration_since(now).try_into().ok()
+    })
 }
 
 /// Messages hold amounts, so only loopback may get them in plaintext.
@@ -138,12 +149,13 @@ impl WebhookClient {
         if parts.status.is_success() {
             return Ok(());
         }
-        let retry_after_seconds = (parts.headers.get(header::RETRY_AFTER))
-            .and_then(|value| value.to_str().ok()?.parse().ok());
+        let retry_after = (parts.headers.get(header::RETRY_AFTER))
+            .and_then(|value| parse_retry_after(value.to_str().ok()?, Timestamp::now()));
         Err(DeliveryFailure {
             cause: format!("the receiver answered {}", parts.status),
             is_gone: parts.status == StatusCode::GONE,
-            retry_after: Duration::from_secs(retry_after_seconds.unwrap_or(0)),
+            is_overloaded: matches!(parts.status.as_u16(), 429 | 502..=504),
+            retry_after: retry_after.unwrap_or_default(),
         })
     }
 }
@@ -151,6 +163,20 @@ impl WebhookClient {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn retry_after_has_seconds_or_a_date() {
+        let now = "2027-01-10T12:00:00Z".parse().unwrap();
+        for (text, expected_seconds) in [
+            ("120", Some(120)),
+            ("Sun, 10 Jan 2027 12:10:00 GMT", Some(600)),
+            ("Sun, 10 Jan 2027 11:00:00 GMT", None),
+            ("soon", None),
+        ] {
+            let expected = expected_seconds.map(Duration::from_secs);
+            assert_eq!(parse_retry_after(text, now), expected, "{text}");
+        }
+    }
 
     #[test]
     fn only_loopback_gets_plaintext() {

@@ -6,6 +6,8 @@ use base64::{Engine, engine::general_purpose::STANDARD};
 use rusqlite::{Connection, OptionalExtension, Params, Row, params};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
+use shardnote_protocol::text::PaymentId;
+use shardnote_wallet::FeedPosition;
 use utoipa::ToSchema;
 
 use super::{
@@ -18,6 +20,8 @@ use crate::wallet::serve::{
 };
 
 const MAX_WEBHOOK_COUNT: usize = 16;
+/// Beyond this, a webhook's position waits, and the history holds the further events.
+pub(super) const MAX_PENDING_COUNT: u32 = 10_000;
 const SELECT_WEBHOOKS: &str = "SELECT *, (SELECT count(*) FROM messages WHERE webhook_id = webhooks.id) AS pending_count FROM webhooks";
 
 #[derive(Deserialize, ToSchema)]
@@ -59,9 +63,18 @@ pub struct WebhookList {
 pub(super) struct Webhook {
     pub id: i64,
     pub secret: [u8; 32],
-    pub start_height: u64,
-    pub cursor: u64,
+    /// `None` once the events that precede the webhook are recorded.
+    pub start: Option<Start>,
     pub entry: WebhookEntry,
+}
+
+/// What precedes a webhook.
+pub(super) struct Start {
+    pub cursor: u64,
+    /// That of a [`FeedPosition`]. Release 0.4.0 stored none.
+    pub request_id: Option<Option<PaymentId>>,
+    /// Release 0.4.0 started a webhook after this block. It is 0 for later webhooks.
+    pub height: u64,
 }
 
 pub(super) struct DueMessage {
@@ -73,15 +86,22 @@ pub(super) struct DueMessage {
 pub(super) struct AttemptResult {
     pub message_id: String,
     pub failure: Option<(DeliveryFailure, i64)>,
+    /// The receiver gets no message before this time.
+    pub paused_until_ms: i64,
 }
 
 fn read_row(row: &Row) -> rusqlite::Result<Webhook> {
     let pending_count = row.get("pending_count")?;
+    let request_id: Option<String> = row.get("start_request_id")?;
+    let start = Start {
+        cursor: row.get::<_, i64>("start_cursor")?.cast_unsigned(),
+        request_id: request_id.map(|text| text.parse().ok().filter(|_| !text.is_empty())),
+        height: row.get::<_, i64>("start_height")?.cast_unsigned(),
+    };
     Ok(Webhook {
         id: row.get("id")?,
         secret: row.get("secret")?,
-        start_height: row.get::<_, i64>("start_height")?.cast_unsigned(),
-        cursor: row.get::<_, i64>("cursor")?.cast_unsigned(),
+        start: (!row.get::<_, bool>("is_started")?).then_some(start),
         entry: WebhookEntry {
             name: row.get("name")?,
             url: row.get("url")?,
@@ -119,12 +139,12 @@ pub(super) fn read_webhooks(connection: &Connection) -> rusqlite::Result<Vec<Web
     query.query_map([], read_row)?.collect()
 }
 
-/// Adds a webhook for the payments after the block `start_height`, unless it exists.
-pub(in crate::wallet::serve) fn create_webhook(
+/// Adds a webhook for the events after `start`, unless it exists. Also returns whether it is new.
+pub(super) fn insert_webhook(
     connection: &Connection,
     terms: &NewWebhook,
-    start_height: u64,
-) -> Result<CreatedWebhook, HttpError> {
+    start: &FeedPosition,
+) -> Result<(CreatedWebhook, bool), HttpError> {
     let NewWebhook { name, url, events } = terms;
     check_name(name)?;
     parse_url(url).map_err(HttpError::from_field("url"))?;
@@ -133,9 +153,11 @@ pub(in crate::wallet::serve) fn create_webhook(
             "a webhook needs at least one",
         ));
     }
-    connection.execute(
-        "INSERT INTO webhooks (name, url, events, secret, start_height) VALUES (?, ?, ?, ?, ?) ON CONFLICT DO NOTHING",
-        params![name, url, json!(events).to_string(), rand::random::<[u8; 32]>(), start_height.cast_signed()],
+    let request_id = start.request_id.clone().unwrap_or_default().to_string();
+    let row_count = connection.execute(
+        "INSERT INTO webhooks (name, url, events, secret, start_height, start_cursor, start_request_id)
+         VALUES (?, ?, ?, ?, 0, ?, ?) ON CONFLICT DO NOTHING",
+        params![name, url, json!(events).to_string(), rand::random::<[u8; 32]>(), start.cursor.cast_signed(), request_id],
     )?;
     let Webhook { secret, entry, .. } = read_webhook(connection, name)?;
     if (&entry.url, &entry.events) != (url, events) {
@@ -148,10 +170,8 @@ pub(in crate::wallet::serve) fn create_webhook(
             "max_webhook_count={MAX_WEBHOOK_COUNT} is reached"
         )));
     }
-    Ok(CreatedWebhook {
-        secret: format!("whsec_{}", STANDARD.encode(secret)),
-        entry,
-    })
+    let secret = format!("whsec_{}", STANDARD.encode(secret));
+    Ok((CreatedWebhook { secret, entry }, row_count > 0))
 }
 
 pub(in crate::wallet::serve) fn list_webhooks(
@@ -165,7 +185,7 @@ pub(in crate::wallet::serve) fn list_webhooks(
     })
 }
 
-pub(in crate::wallet::serve) fn delete_webhook(
+pub(super) fn delete_webhook(
     connection: &Connection,
     name: &str,
 ) -> Result<WebhookEntry, HttpError> {
@@ -180,7 +200,10 @@ pub(in crate::wallet::serve) fn retry_webhook(
     name: &str,
 ) -> Result<WebhookEntry, HttpError> {
     let id = read_webhook(connection, name)?.id;
-    connection.execute("UPDATE webhooks SET is_disabled = 0 WHERE id = ?", [id])?;
+    connection.execute(
+        "UPDATE webhooks SET is_disabled = 0, paused_until_ms = 0 WHERE id = ?",
+        [id],
+    )?;
     connection.execute(
         "UPDATE messages SET due_at_ms = 0, failure_count = 0 WHERE webhook_id = ?",
         [id],
@@ -188,32 +211,52 @@ pub(in crate::wallet::serve) fn retry_webhook(
     Ok(read_webhook(connection, name)?.entry)
 }
 
+pub(super) fn mark_started(connection: &Connection, webhook_id: i64) -> rusqlite::Result<()> {
+    let sql = "UPDATE webhooks SET is_started = 1 WHERE id = ? AND NOT is_started";
+    connection.execute(sql, [webhook_id]).map(drop)
+}
+
+/// Records the event with `message_id`, and tells whether it is new to the webhook.
+pub(super) fn record_event(
+    connection: &Connection,
+    webhook_id: i64,
+    message_id: &str,
+) -> rusqlite::Result<bool> {
+    let mut query = connection.prepare_cached(
+        "INSERT INTO known_events SELECT id, ? FROM webhooks WHERE id = ? ON CONFLICT DO NOTHING",
+    )?;
+    Ok(query.execute(params![message_id, webhook_id])? > 0)
+}
+
 pub(super) fn insert_message(
     connection: &Connection,
     webhook_id: i64,
     message: &Message,
+    expires_at_ms: Option<i64>,
 ) -> rusqlite::Result<()> {
     let mut query = connection.prepare_cached(
-        "INSERT INTO messages (webhook_id, id, body) SELECT id, ?, ? FROM webhooks WHERE id = ? ON CONFLICT DO NOTHING",
+        "INSERT INTO messages (webhook_id, id, body, expires_at_ms) SELECT id, ?, ?, ? FROM webhooks WHERE id = ?
+         ON CONFLICT DO NOTHING",
     )?;
     query
-        .execute(params![message.id, message.body, webhook_id])
+        .execute(params![message.id, message.body, expires_at_ms, webhook_id])
         .map(drop)
 }
 
-pub(super) fn write_cursor(
+/// Deletes the messages of expired approvals if the backlog of `webhook` is full.
+pub(super) fn delete_expired_messages(
     connection: &Connection,
-    webhook_id: i64,
-    cursor: u64,
+    webhook: &Webhook,
+    now_ms: i64,
 ) -> rusqlite::Result<()> {
-    (connection.execute(
-        "UPDATE webhooks SET cursor = ? WHERE id = ?",
-        [cursor.cast_signed(), webhook_id],
-    ))
-    .map(drop)
+    if webhook.entry.pending_count >= MAX_PENDING_COUNT {
+        let sql = "DELETE FROM messages WHERE webhook_id = ? AND expires_at_ms <= ?";
+        connection.execute(sql, [webhook.id, now_ms])?;
+    }
+    Ok(())
 }
 
-/// Returns new messages in their order, and then those whose backoff has ended.
+/// Returns new messages in their order, and then those whose backoff has ended. A paused webhook has none.
 pub(super) fn list_due_messages(
     connection: &Connection,
     webhook_id: i64,
@@ -221,7 +264,9 @@ pub(super) fn list_due_messages(
     max_count: usize,
 ) -> rusqlite::Result<Vec<DueMessage>> {
     let mut query = connection.prepare_cached(
-        "SELECT id, body, failure_count FROM messages WHERE webhook_id = ? AND due_at_ms <= ? ORDER BY due_at_ms, rowid LIMIT ?",
+        "SELECT id, body, failure_count FROM messages
+         WHERE webhook_id = ?1 AND due_at_ms <= ?2 AND (SELECT paused_until_ms FROM webhooks WHERE id = ?1) <= ?2
+         ORDER BY due_at_ms, rowid LIMIT ?3",
     )?;
     let read_message = |row: &Row| {
         Ok(DueMessage {
@@ -253,8 +298,65 @@ pub(super) fn record_attempt(
         params![due_at_ms, webhook_id, message_id],
     )?;
     connection.execute(
-        "UPDATE webhooks SET last_error = ?, is_disabled = is_disabled OR ? WHERE id = ?",
-        params![failure.cause, failure.is_gone, webhook_id],
+        "UPDATE webhooks SET last_error = ?, is_disabled = is_disabled OR ?,
+             paused_until_ms = max(paused_until_ms, ?) WHERE id = ?",
+        params![
+            failure.cause,
+            failure.is_gone,
+            result.paused_until_ms,
+            webhook_id
+        ],
     )?;
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::wallet::serve::database::create_test_connection;
+
+    /// The webhook has the id 1, and a message for each of `expiries`, whose id is its index.
+    fn create_backlog(expiries: impl IntoIterator<Item = Option<i64>>) -> Connection {
+        let connection = create_test_connection();
+        let terms = NewWebhook {
+            name: "shop".into(),
+            url: "http://127.0.0.1/".into(),
+            events: [EventType::InvoicePaid].into(),
+        };
+        insert_webhook(&connection, &terms, &FeedPosition::default()).unwrap();
+        for (index, expires_at_ms) in expiries.into_iter().enumerate() {
+            let (id, body) = (index.to_string(), String::new());
+            insert_message(&connection, 1, &Message { id, body }, expires_at_ms).unwrap();
+        }
+        connection
+    }
+
+    #[test]
+    fn overloaded_receiver_gets_no_message_until_its_pause_ends() {
+        let connection = create_backlog([None; 2]);
+        let result = AttemptResult {
+            message_id: "0".into(),
+            failure: Some((DeliveryFailure::default(), 20)),
+            paused_until_ms: 10,
+        };
+        record_attempt(&connection, 1, &result).unwrap();
+        let count_due = |now_ms| list_due_messages(&connection, 1, now_ms, 8).unwrap().len();
+        assert_eq!([9, 10, 20].map(count_due), [0, 1, 2]);
+        retry_webhook(&connection, "shop").unwrap();
+        assert_eq!(count_due(0), 2);
+    }
+
+    #[test]
+    fn full_backlog_drops_only_expired_messages() {
+        const MAX: u32 = MAX_PENDING_COUNT;
+        for (count, expected_count) in [(MAX - 1, MAX - 1), (MAX, MAX - 1)] {
+            let expiries = [Some(5), Some(6)]
+                .into_iter()
+                .chain(std::iter::repeat(None));
+            let connection = create_backlog(expiries.take(count as usize));
+            let read = || read_webhook(&connection, "shop").unwrap();
+            delete_expired_messages(&connection, &read(), 5).unwrap();
+            assert_eq!(read().entry.pending_count, expected_count);
+        }
+    }
 }

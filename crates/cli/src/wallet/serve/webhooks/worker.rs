@@ -7,7 +7,6 @@ use std::{
 };
 
 use shardnote_command::output::print_progress;
-use shardnote_wallet::WalletError;
 use tokio::{
     task::{AbortHandle, JoinSet},
     time::sleep,
@@ -15,16 +14,14 @@ use tokio::{
 
 use super::{
     client::WebhookClient,
-    events::build_payment_messages,
-    store::{self, AttemptResult, DueMessage, Webhook},
+    reader::EventReader,
+    store::{self, AttemptResult, DueMessage, MAX_PENDING_COUNT, Webhook},
 };
 use crate::wallet::serve::{database::get_time_ms, error::HttpError, service::Service};
 
 /// How often the database is read for other processes' changes and for due retries.
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 const MAX_ATTEMPT_COUNT: usize = 8;
-/// Beyond this, a webhook's cursor waits, and the history holds the further events.
-const MAX_PENDING_COUNT: u32 = 10_000;
 const FIRST_BACKOFF: Duration = Duration::from_secs(2);
 const MAX_BACKOFF: Duration = Duration::from_secs(3600);
 
@@ -33,6 +30,8 @@ struct Worker {
     service: Service,
     webhook_id: i64,
     client: WebhookClient,
+    /// `None` until the wallet has synced.
+    reader: Option<EventReader>,
     attempts: JoinSet<AttemptResult>,
     /// The messages in `attempts`, and those whose results are not yet stored.
     active_message_ids: HashSet<String>,
@@ -75,6 +74,7 @@ async fn run_worker(service: Service, webhook_id: i64) {
         service,
         webhook_id,
         client: client.await.expect("reading certificates does not panic"),
+        reader: None,
         attempts: JoinSet::new(),
         active_message_ids: HashSet::new(),
         results: Vec::new(),
@@ -175,56 +175,39 @@ impl Worker {
             webhook.secret,
         );
         self.attempts.spawn(async move {
-            let failure =
-                (client.post_message(&url, &secret, &message).await.err()).map(|failure| {
-                    let backoff =
-                        compute_backoff(failure_count + 1, failure.retry_after, rand::random());
-                    (failure, get_time_ms() + backoff.as_millis() as i64)
-                });
+            let failure = client.post_message(&url, &secret, &message).await.err();
+            let pause = (failure.as_ref().filter(|failure| failure.is_overloaded))
+                .map(|failure| compute_backoff(1, failure.retry_after, 0.0));
+            let failure = failure.map(|failure| {
+                let backoff =
+                    compute_backoff(failure_count + 1, failure.retry_after, rand::random());
+                (failure, get_time_ms() + backoff.as_millis() as i64)
+            });
             AttemptResult {
                 message_id: message.id,
+                paused_until_ms: pause.map_or(0, |pause| get_time_ms() + pause.as_millis() as i64),
                 failure,
             }
         });
     }
 
-    /// Stores the messages of the feed's next page.
-    async fn store_new_messages(&self, webhook: &Webhook) -> Result<Step, HttpError> {
-        let Service {
-            wallet,
-            feed,
-            database,
-            poll_receiver,
-            ..
-        } = &self.service;
-        // Until its first sync, a restored wallet may lack the payments before the cursor.
-        if webhook.entry.pending_count >= MAX_PENDING_COUNT || !poll_receiver.borrow().has_synced {
+    /// Stores the messages of the next events, or else saves the position if none is pending.
+    async fn store_new_messages(&mut self, webhook: &Webhook) -> Result<Step, HttpError> {
+        let has_synced = self.service.poll_receiver.borrow().has_synced;
+        if webhook.entry.pending_count >= MAX_PENDING_COUNT || !has_synced {
             return Ok(Step::Wait);
         }
-        let page = match feed.read_page(webhook.cursor, true).await {
-            // The wallet's database was replaced. Repeated messages keep their ids.
-            Err(WalletError::UnknownCursor { .. }) => feed.read_page(0, true).await?,
-            page => page?,
+        let reader = match &mut self.reader {
+            Some(reader) => reader,
+            slot => slot.insert(EventReader::open(&self.service, webhook).await?),
         };
-        let Some(&(cursor, _)) = page.last() else {
-            return Ok(Step::Wait);
-        };
-        let (webhook_id, mut messages) = (webhook.id, Vec::new());
-        for (_, entry) in page {
-            if entry
-                .height
-                .is_none_or(|height| height > webhook.start_height)
-            {
-                messages
-                    .extend(build_payment_messages(wallet, &entry, &webhook.entry.events).await?);
-            }
+        if reader.store_new_messages().await? {
+            return Ok(Step::Continue);
         }
-        let commit = database.run_transaction(move |transaction| {
-            (messages.iter())
-                .try_for_each(|message| store::insert_message(transaction, webhook_id, message))?;
-            Ok(store::write_cursor(transaction, webhook_id, cursor)?)
-        });
-        commit.await.map(|()| Step::Continue)
+        if webhook.entry.pending_count == 0 {
+            reader.save_position().await?;
+        }
+        Ok(Step::Wait)
     }
 }
 

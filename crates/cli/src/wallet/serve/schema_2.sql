@@ -1,0 +1,24 @@
+-- One row. A new database lacks the charges of the one that it replaces, until the history has supplied them.
+CREATE TABLE limit_state (has_all_charges INTEGER NOT NULL) STRICT;
+INSERT INTO limit_state VALUES (1);
+
+ALTER TABLE approvals ADD COLUMN is_whole_balance INTEGER NOT NULL DEFAULT 0;
+
+-- The wallet's database holds the position of a started webhook. These columns hold what precedes it:
+-- the payments up to `start_cursor` or `start_height`, and the requests up to `start_request_id`.
+ALTER TABLE webhooks RENAME COLUMN cursor TO start_cursor;
+-- It is empty for no request. NULL selects the last request at the start.
+ALTER TABLE webhooks ADD COLUMN start_request_id TEXT;
+-- Whether `known_events` has the events that precede the webhook.
+ALTER TABLE webhooks ADD COLUMN is_started INTEGER NOT NULL DEFAULT 0;
+ALTER TABLE webhooks ADD COLUMN paused_until_ms INTEGER NOT NULL DEFAULT 0;
+
+-- From this time, a full backlog drops the message.
+ALTER TABLE messages ADD COLUMN expires_at_ms INTEGER;
+
+-- The ids of the messages about payments that are stored or delivered, or that precede the webhook.
+CREATE TABLE known_events (
+    webhook_id INTEGER NOT NULL REFERENCES webhooks ON DELETE CASCADE,
+    message_id TEXT NOT NULL,
+    PRIMARY KEY (webhook_id, message_id)
+) STRICT, WITHOUT ROWID;

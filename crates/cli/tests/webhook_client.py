@@ -1,0 +1,84 @@
+"""Checks that the webhooks of a light shop announce each later sale once, also after a restore.
+
+The customer is on another shard, so the shop's entries have no height.
+"""
+
+import http.server
+import json
+import pathlib
+import shutil
+import threading
+
+from client_support import create_wallet, run_wallet, wait_until
+from http_client import serve_wallet
+
+
+class ReceiverHandler(http.server.BaseHTTPRequestHandler):
+    def do_POST(self):
+        event = json.loads(self.rfile.read(int(self.headers["content-length"])))
+        # Each order has its id as its memo.
+        self.server.messages.append((event["type"], event["data"]["memo"], self.headers["webhook-id"]))
+        self.send_response(204)
+        self.end_headers()
+
+    def log_message(self, *_):
+        pass
+
+
+def issue_invoice(directory, order_id, options=""):
+    return run_wallet(directory, f"request --id {order_id} --amount 1 --memo {order_id} {options}")["uri"]
+
+
+def sell(directory, order_id):
+    run_wallet("customer", f"send --to {issue_invoice(directory, order_id)} --allow-delay")
+
+
+def assert_messages(receiver, directory, paid_ids, received_ids):
+    """Serves `directory` until the receiver has the messages of these orders. Returns them, and fails on any other."""
+    expected = sorted([("invoice.paid", id) for id in paid_ids] + [("payment.received", id) for id in received_ids])
+    run_wallet(directory, "sync")
+    with serve_wallet("shardnote", directory):
+        wait_until(lambda: len(receiver.messages) >= len(expected))
+        wait_until(lambda: run_wallet(directory, "webhook list")["webhooks"][0]["pending_count"] == 0)
+    messages, receiver.messages = sorted(receiver.messages), []
+    assert [message[:2] for message in messages] == expected, messages
+    return set(messages)
+
+
+def main():
+    receiver = http.server.ThreadingHTTPServer(("127.0.0.1", 0), ReceiverHandler)
+    receiver.messages = []
+    threading.Thread(target=receiver.serve_forever, daemon=True).start()
+    creation = f"webhook create shop --url http://127.0.0.1:{receiver.server_port}/ --event invoice.paid,payment.received"
+    create_wallet("customer", "--shard 0", 100)
+    create_wallet("shop", "--shard 1 --light")
+    sell("shop", "old")
+    wait_until(lambda: run_wallet("shop", "balance")["private"] == "1.00")
+    run_wallet("shop", "backup --to before-webhook")
+    run_wallet("shop", creation)
+    open_invoice = issue_invoice("shop", "open")
+    run_wallet("shop", "backup --to restored")
+    sell("shop", "new")
+    wait_until(lambda: run_wallet("shop", "balance")["private"] == "2.00")
+    first_messages = assert_messages(receiver, "shop", ["new"], ["new"])
+
+    # These are paid while no server runs. The restored wallet has one, and syncs before it has a webhook.
+    run_wallet("customer", f"send --to {open_invoice} --allow-delay")
+    sell("shop", "lost")
+    wait_until(lambda: run_wallet("restored", "balance")["private"] == "4.00")
+    run_wallet("restored", creation)
+    messages = assert_messages(receiver, "restored", ["open"], ["new", "open", "lost"])
+    assert [message[1] for message in messages & first_messages] == ["new"], "a repeated message keeps its id"
+    issue_invoice("restored", "lost", "--recover")
+    assert_messages(receiver, "restored", ["lost"], [])
+
+    # Only the wallet's database is replaced, by one that never had the webhook.
+    for path in pathlib.Path("shop").glob("api.sqlite*"):
+        shutil.copy(path, "before-webhook")
+    for order_id in ["new", "lost"]:
+        issue_invoice("before-webhook", order_id, "--recover")
+    assert_messages(receiver, "before-webhook", ["lost"], ["open", "lost"])
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,13 @@
+-- Where each named reader of the feed continues. A backup has it, so a restored wallet skips no event.
+CREATE TABLE feed_positions (
+    name TEXT PRIMARY KEY,
+    cursor INTEGER NOT NULL,
+    request_id BLOB
+) STRICT, WITHOUT ROWID;
+
+-- The ids that this directory has recently paid without a submission guard.
+CREATE TABLE unguarded_payments (
+    id BLOB PRIMARY KEY,
+    timestamp_ms INTEGER NOT NULL
+) STRICT, WITHOUT ROWID;
+CREATE INDEX unguarded_payments_by_time ON unguarded_payments (timestamp_ms);
