@@ -328,7 +328,7 @@ def check_approvals(customer, shop, address, link, approver):
         (customer, "/v1/claims/{id}/links", "members", {"reference": "c"}),
         (customer, "/v1/claims/{id}/reclaim", "members", {"all": True}),
         (customer, "/v1/redemptions", None, {"code": link}),
-        (customer, "/v1/payrolls", "limited-payroll", {"payments": [payment], "total": "1.00"}),
+        (customer, "/v1/payrolls", "limited-payroll", {"payments": [payment | {"employee_name": "Ana", "employee_number": "7"}], "total": "1.00"}),
         (shop, "/v1/sales/{receipt}/refunds", "limited-refund", {"amount": "1.00"}),
     ]
     spending_paths = {path for (path, method), scopes in list_operations(shop).items() if "spend" in scopes and method != "get"}
