@@ -35,3 +35,28 @@ test("an older browser gets the list of supported ones instead of a wallet", asy
   );
   await expect(phone.page.locator("#app")).toBeEmpty();
 });
+
+/** Sets the clock of a page or worker 3 days ahead. */
+const WRONG_CLOCK_SCRIPT = `{
+  const SystemDate = Date;
+  const getTimeMs = () => SystemDate.now() + 3 * 86400000;
+  globalThis.Date = class extends SystemDate {
+    static now = getTimeMs;
+    constructor(...values) { super(...(values.length > 0 ? values : [getTimeMs()])); }
+  };
+}`;
+
+test("a phone with a wrong clock counts today's sale", async ({ devnet, openPhone }) => {
+  const flag = await startProxies([devnet.url], /^\/assets\/.*\.js$/, async (body, response) => {
+    response.end(WRONG_CLOCK_SCRIPT + body);
+  });
+  const vendor = await openPhone({ flags: [flag] });
+  await vendor.createFundedWallet("10");
+  expect(await vendor.page.evaluate(() => Date.now())).toBeGreaterThan(Date.now() + 2 * 86_400_000);
+  await vendor.createInvoice("5", "Tea");
+  const invoice = decodeURIComponent((await vendor.copySharedText("Share a link")).split("/pay/")[1] ?? "");
+  await devnet.runCommand("wallet --dir employer send --allow-delay --to", invoice);
+  await vendor.expectResult("Paid", true);
+  await expect(vendor.page.getByRole("region", { name: "Today's sales" })).toContainText("1 payment5.00");
+  await vendor.payEmployer("3", "3.01");
+});

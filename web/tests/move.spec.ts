@@ -73,6 +73,15 @@ test("after a theft the money moves to new words, across a reload, and so does a
   await expect(stolenPhone.balance).toHaveText("139.96");
   await expect(stolenPhone.history.filter({ hasText: "Your old wallet" })).toHaveText([/\+19.99/, /\+89.98/]);
   await expect(stolenPhone.page.getByText("does not forward payments to the old codes")).toBeVisible();
+
+  await test.step("a second move does not take the first one for a theft", async () => {
+    await member.tapControl("Back");
+    await member.unlockWallet(newPassphrase);
+    await member.prepareMove();
+    await member.confirmMove(newPassphrase);
+    await expect(member.page.locator(".result.check")).toContainText(/Moved 139.9\d/);
+    await expect(member.page.getByRole("button", { name: /^Bakery/ })).toHaveText([/Needs a new code/]);
+  });
 });
 
 test("a thief's payment during a move is reported, and the old wallet still counts for proofs", async ({

@@ -183,8 +183,8 @@ export class Phone {
     await this.confirmWords();
   }
 
-  async confirmMove(): Promise<void> {
-    await this.submitForm({ Passphrase: PASSPHRASE }, "Move my money");
+  async confirmMove(passphrase = PASSPHRASE): Promise<void> {
+    await this.submitForm({ Passphrase: passphrase }, "Move my money");
   }
 
   /** Returns the link to the proof of the payment on the screen. */

@@ -49,6 +49,7 @@ let forwarder: Forwarder;
 let schedule: SyncSchedule | undefined;
 let watch: InvoiceWatch;
 let blockTimeMs: number | undefined;
+let clockOffsetMs = 0;
 let changeCount = 0;
 let invoiceId: string | undefined;
 let historySize = HISTORY_PAGE_SIZE;
@@ -85,14 +86,22 @@ function scheduleUpdate(): void {
   });
 }
 
+/** Payments have the network's timestamps, so a wrong clock of this device must not select the day. */
+function getDayStartMs(): number {
+  return new Date(Date.now() + clockOffsetMs).setHours(0, 0, 0, 0);
+}
+
 async function publishState(): Promise<void> {
+  const dayStartMs = getDayStartMs();
   const [overview, invoice]: [Overview, Invoice | undefined] = await Promise.all([
-    wallet.readOverview(historySize, new Date().setHours(0, 0, 0, 0)),
+    wallet.readOverview(historySize, dayStartMs),
     invoiceId && wallet.getInvoice(invoiceId),
   ]);
-  const isBlockNew = overview.blockTimeMs > (blockTimeMs ?? overview.blockTimeMs);
+  if (overview.blockTimeMs > (blockTimeMs ?? overview.blockTimeMs))
+    clockOffsetMs = overview.blockTimeMs - Date.now();
   blockTimeMs = overview.blockTimeMs;
-  report({ overview, invoice, changeCount, ...(isBlockNew && { clockOffsetMs: blockTimeMs - Date.now() }) });
+  report({ overview, invoice, changeCount, clockOffsetMs });
+  if (getDayStartMs() !== dayStartMs) scheduleUpdate();
 }
 
 async function deriveKey(passphrase: string, header?: Uint8Array): Promise<Uint8Array> {
