@@ -8,6 +8,7 @@ use std::{
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value, json};
 use shardnote_checker::NEVER;
+use shardnote_protocol::chain::ShardId;
 
 use super::schedule::{INVOICE_LEAD_MS, LEAD_IN_MS, LEAD_OUT_MS};
 use crate::{
@@ -45,12 +46,44 @@ pub(super) enum Figure {
 
 type Figures = BTreeMap<Figure, Histogram>;
 
+/// A number of events for each window in which one was due, by the window's index.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+struct WindowCounts(BTreeMap<u64, u64>);
+
+impl WindowCounts {
+    fn add_event(&mut self, offset_ms: u64) {
+        *self.0.entry(offset_ms / WINDOW_MS).or_default() += 1;
+    }
+
+    fn add_counts(&mut self, other: Self) {
+        for (index, count) in other.0 {
+            *self.0.entry(index).or_default() += count;
+        }
+    }
+
+    fn compute_total(&self) -> u64 {
+        self.0.values().sum()
+    }
+
+    /// Returns the counts of at least `window_count` windows.
+    fn list_counts(&self, window_count: usize) -> Vec<u64> {
+        let end = self.0.keys().next_back().map_or(0, |index| index + 1);
+        let get_count = |index| self.0.get(&index).copied().unwrap_or(0);
+        (0..end.max(window_count as u64)).map(get_count).collect()
+    }
+}
+
 /// What the light wallets of one or more generators observed.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct MemberMeasurement {
     windows: Vec<Figures>,
-    failure_counts: BTreeMap<String, u64>,
+    /// By step and cause.
+    failures: BTreeMap<String, BTreeMap<String, WindowCounts>>,
+    /// The waits that ended unpaid after their payer had seen the payment settled.
+    missed_payments: WindowCounts,
+    /// The [`Figure::WalletBytes`] by the index of the payee's shard.
+    shard_bytes: BTreeMap<u8, Histogram>,
     counts: BTreeMap<String, u64>,
     /// By role, the CPU seconds between the [`Self::list_sample_times_ms`].
     cpu_seconds: BTreeMap<String, Vec<f64>>,
@@ -70,6 +103,17 @@ fn add_figures(total: &mut Figures, figures: &Figures) {
     }
 }
 
+fn describe_distribution(values: &Histogram) -> Value {
+    json!({
+        "count": values.count(),
+        "infinite_count": values.infinite_count(),
+        "mean": values.compute_finite_mean(),
+        "p50": values.get_percentile(50),
+        "p99": values.get_percentile(99),
+        "max": values.get_percentile(100),
+    })
+}
+
 impl MemberMeasurement {
     /// Returns the boundaries of the windows of `period_ms`, its lead-in and its lead-out.
     pub(crate) fn list_sample_times_ms(period_ms: &Range<u64>) -> Vec<u64> {
@@ -87,11 +131,27 @@ impl MemberMeasurement {
             .add_value(value.map_or(NEVER, round_up));
     }
 
-    /// Returns the failures of `step` so far.
-    pub(super) fn add_failure(&mut self, step: &str) -> u64 {
-        let count = self.failure_counts.entry(step.into()).or_default();
-        *count += 1;
-        *count
+    /// Adds the bytes of both wallets of a payment to `payee_shard`.
+    pub(super) fn add_wallet_bytes(
+        &mut self,
+        offset_ms: u64,
+        payee_shard: ShardId,
+        byte_count: Option<u64>,
+    ) {
+        self.add_value(offset_ms, Figure::WalletBytes, byte_count);
+        (self.shard_bytes.entry(payee_shard.0).or_default())
+            .add_value(byte_count.map_or(NEVER, round_up));
+    }
+
+    /// Returns the failures with `step` and `cause` so far.
+    pub(super) fn add_failure(&mut self, offset_ms: u64, step: &str, cause: &str) -> u64 {
+        let counts = self.get_failures(step, cause);
+        counts.add_event(offset_ms);
+        counts.compute_total()
+    }
+
+    pub(super) fn add_missed_payment(&mut self, offset_ms: u64) {
+        self.missed_payments.add_event(offset_ms);
     }
 
     pub(super) fn add_count(&mut self, name: &str, count: u64) {
@@ -118,8 +178,14 @@ impl MemberMeasurement {
         for (index, figures) in part.windows.iter().enumerate() {
             add_figures(self.get_window(index), figures);
         }
-        for (step, count) in part.failure_counts {
-            *self.failure_counts.entry(step).or_default() += count;
+        for (step, causes) in part.failures {
+            for (cause, counts) in causes {
+                self.get_failures(&step, &cause).add_counts(counts);
+            }
+        }
+        self.missed_payments.add_counts(part.missed_payments);
+        for (shard, values) in part.shard_bytes {
+            (self.shard_bytes.entry(shard).or_default()).add_histogram(&values);
         }
         for (name, count) in part.counts {
             self.add_count(&name, count);
@@ -132,7 +198,7 @@ impl MemberMeasurement {
 
     /// Returns one violation for each step that has failed.
     pub(crate) fn list_violations(&self) -> impl Iterator<Item = String> {
-        self.failure_counts.iter().map(|(step, count)| {
+        self.count_failures().map(|(step, count)| {
             format!("member_path: step={step} has failed with failure_count={count}")
         })
     }
@@ -158,10 +224,21 @@ impl MemberMeasurement {
             }
         }
         let (mut report, distributions) = describe(&|_| true);
+        let list_counts = |counts: &WindowCounts| counts.list_counts(self.windows.len());
+        let failure_windows = self.failures.iter().map(|(step, causes)| {
+            let causes = (causes.iter()).map(|(cause, counts)| (cause, list_counts(counts)));
+            (step, BTreeMap::from_iter(causes))
+        });
+        let shard_bytes = (self.shard_bytes.iter())
+            .map(|(&index, values)| (format!("shard-{index}"), describe_distribution(values)));
         let mut details = json!({
             "distributions": distributions,
             "windows": windows,
-            "failures": self.failure_counts,
+            "failures": BTreeMap::from_iter(self.count_failures()),
+            "failure_windows": BTreeMap::from_iter(failure_windows),
+            "missed_payment_count": self.missed_payments.compute_total(),
+            "missed_payment_windows": list_counts(&self.missed_payments),
+            "wallet_bytes_by_shard": BTreeMap::from_iter(shard_bytes),
             "counts": self.counts,
             "cpu": self.describe_roles(report.get("member_payment_count").and_then(Value::as_u64)),
         });
@@ -174,6 +251,17 @@ impl MemberMeasurement {
         }
         report.insert("member_path".into(), details);
         report
+    }
+
+    fn get_failures(&mut self, step: &str, cause: &str) -> &mut WindowCounts {
+        let causes = self.failures.entry(step.into()).or_default();
+        causes.entry(cause.into()).or_default()
+    }
+
+    /// Returns each step that has failed, with its number of failures.
+    fn count_failures(&self) -> impl Iterator<Item = (&String, u64)> {
+        (self.failures.iter())
+            .map(|(step, causes)| (step, causes.values().map(WindowCounts::compute_total).sum()))
     }
 
     fn get_window(&mut self, index: usize) -> &mut Figures {
@@ -242,13 +330,10 @@ impl MemberMeasurement {
                 })
                 .reduce(|total, seconds| total + seconds)
                 .map(|seconds| 1000.0 * seconds);
-            let get_p99 = |figure| {
-                json!(
-                    figures
-                        .get(&figure)
-                        .and_then(|values| values.get_percentile(99))
-                )
+            let get_percentile = |figure, percent| {
+                json!((figures.get(&figure)).and_then(|values| values.get_percentile(percent)))
             };
+            let get_p99 = |figure| get_percentile(figure, 99);
             let mean_bytes = figures
                 .get(&Figure::WalletBytes)
                 .and_then(Histogram::compute_finite_mean);
@@ -266,23 +351,15 @@ impl MemberMeasurement {
                         json!(cpu_ms.map(round_to_hundredths)),
                     ),
                     ("wallet_bytes_per_payment", json!(mean_bytes)),
+                    ("wallet_p50_bytes", get_percentile(Figure::WalletBytes, 50)),
+                    ("wallet_p99_bytes", get_p99(Figure::WalletBytes)),
                 ]
                 .map(|(key, value)| (key.into(), value)),
             );
         }
         let distributions: BTreeMap<_, _> = figures
             .iter()
-            .map(|(figure, values)| {
-                let distribution = json!({
-                    "count": values.count(),
-                    "infinite_count": values.infinite_count(),
-                    "mean": values.compute_finite_mean(),
-                    "p50": values.get_percentile(50),
-                    "p99": values.get_percentile(99),
-                    "max": values.get_percentile(100),
-                });
-                (figure, distribution)
-            })
+            .map(|(figure, values)| (figure, describe_distribution(values)))
             .collect();
         (description, json!(distributions))
     }
@@ -296,13 +373,37 @@ mod tests {
     fn failed_steps_of_all_parts_are_violations() {
         let [mut first, mut second] = <[MemberMeasurement; 2]>::default();
         assert_eq!(first.list_violations().count(), 0);
-        first.add_failure("payment");
-        second.add_failure("payment");
+        first.add_failure(0, "payment", "chain_behind");
+        second.add_failure(0, "payment", "step_timeout");
         first.add_part(second);
         assert_eq!(
             Vec::from_iter(first.list_violations()),
             ["member_path: step=payment has failed with failure_count=2"]
         );
+    }
+
+    #[test]
+    fn reports_failures_by_cause_and_window_and_bytes_by_shard() {
+        let [mut first, mut second] = <[MemberMeasurement; 2]>::default();
+        first.add_value(10_000, Figure::PayerMs, Some(900));
+        for (part, shard_index, byte_count) in [(&mut first, 0, 100), (&mut second, 1, 9000)] {
+            part.add_failure(5000, "payment", "chain_behind");
+            part.add_missed_payment(10_000);
+            part.add_wallet_bytes(0, ShardId(shard_index), Some(byte_count));
+        }
+        second.add_failure(4999, "payment", "generator_no_payer");
+        first.add_part(serde_json::from_str(&json!(second).to_string()).unwrap());
+        let report = first.to_report(1000.0);
+        let details = &report["member_path"];
+        assert_eq!(details["failures"], json!({"payment": 3}));
+        assert_eq!(
+            details["failure_windows"],
+            json!({"payment": {"chain_behind": [0, 2, 0], "generator_no_payer": [1, 0, 0]}})
+        );
+        assert_eq!(details["missed_payment_count"], 2);
+        assert_eq!(details["missed_payment_windows"], json!([0, 0, 2]));
+        assert_eq!(details["wallet_bytes_by_shard"]["shard-0"]["max"], 100);
+        assert_eq!(report["wallet_p99_bytes"], 9000);
     }
 
     #[test]

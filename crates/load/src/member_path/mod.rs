@@ -9,8 +9,9 @@
 //! | `syncs` | The daily syncs of other wallets |
 //! | `pairs` | The same path with `shardnote wallet` processes and real proofs |
 //! | `cpu_samples` | Samples the CPU time of the gateways and the generator |
-//! | `recorder`, `measurement` | Collect the mergeable figures, and report them |
+//! | `causes`, `recorder`, `measurement` | Collect the mergeable figures, and report them |
 
+mod causes;
 mod cpu_samples;
 mod device;
 mod measurement;
@@ -137,6 +138,7 @@ impl MemberPath {
 
     async fn run_wallets(self: Arc<Self>, period_ms: Range<u64>) -> MemberMeasurement {
         let (recorder, start_ms) = (&self.recorder, period_ms.start);
+        recorder.set_start(start_ms);
         let members = self.payments.as_ref().map(|payments| async {
             let times_ms = MemberMeasurement::list_sample_times_ms(&period_ms);
             let network = self.is_first_part.then_some(&self.network);

@@ -8,7 +8,8 @@ use std::{
 
 use anyhow::{Result, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
-use shardnote_protocol::{chain::ShardId, request::PaymentUri};
+use shardnote_protocol::{chain::ShardId, request::PaymentUri, text::PaymentId};
+use shardnote_wallet::{PaymentOptions, PaymentStatus};
 use tokio::time::sleep;
 
 use super::{
@@ -146,6 +147,33 @@ impl PayerPools {
                 payers.push_front(payer);
             }
         }
+    }
+
+    /// Returns the payer of a failed step to its pool: at once if it has not stored the payment `id`,
+    /// and otherwise once that has ended.
+    pub async fn recover_payer(self: Arc<Self>, payer: Payer, id: Option<PaymentId>) {
+        let epoch = Duration::from_millis(self.factory.genesis().timing.epoch_ms);
+        loop {
+            match self.wait_for_balance(&payer.device, id.as_ref()).await {
+                Ok(balance) => return self.return_payer(Payer { balance, ..payer }),
+                Err(_) => sleep(epoch).await,
+            }
+        }
+    }
+
+    /// Returns the balance of `device` after the end of its payment `id`.
+    async fn wait_for_balance(&self, device: &Device, id: Option<&PaymentId>) -> Result<u64> {
+        let wallet = self.factory.open_session(device)?.wallet;
+        if let Some(id) = id
+            && !wallet.list_payment_parts(id).await?.is_empty()
+        {
+            let status = (wallet.wait_for_payment(id, &PaymentOptions::default())).await?;
+            ensure!(
+                !matches!(status, PaymentStatus::Pending | PaymentStatus::Saved),
+                "the payment has status={status}"
+            );
+        }
+        Ok(wallet.get_balance().await?.private.0)
     }
 
     /// Returns `None` if `payer` cannot pay again, or if another generator owns its shard.

@@ -9,7 +9,7 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use futures::FutureExt;
 use rand::{RngExt, distr::weighted::WeightedIndex};
 use shardnote_checker::{PayeeView, Property};
@@ -26,6 +26,7 @@ use shardnote_wallet::{
 use tokio::task::JoinSet;
 
 use super::{
+    causes::StepError,
     device::{Device, DeviceFactory, Session},
     measurement::Figure,
     pacing::poll_paid_wait_on_timer,
@@ -68,6 +69,9 @@ struct PayerProgress {
     certified_ms: Arc<OnceLock<u64>>,
     settled_ms: Option<u64>,
     byte_count: Option<u64>,
+    /// The payer, until it is back in its pool.
+    payer: Option<Payer>,
+    id: Option<PaymentId>,
 }
 
 #[derive(Default)]
@@ -122,12 +126,25 @@ impl MemberPayments {
         let creation = self.create_invoice(arrival.destination);
         if let Some(waiting_payee) = recorder.run_step("invoice", due_ms, creation).await {
             recorder.record_delay(offset_ms, Figure::InvoiceMs, invoice_ms);
-            let payment = self.pay_invoice(arrival, waiting_payee.invoice.clone(), &mut payer);
+            let invoice = waiting_payee.invoice.clone();
             let wait = self.wait_for_payment(waiting_payee, &mut payee);
-            tokio::join!(
-                recorder.run_step("payment", due_ms, payment),
-                recorder.run_step("wait", due_ms, wait)
+            let (_, wait_end_ms) = tokio::join!(
+                async {
+                    let payment = self.pay_invoice(arrival, invoice, &mut payer);
+                    recorder.run_step("payment", due_ms, payment).await;
+                    if let Some(failed_payer) = payer.payer.take() {
+                        // The run does not wait for it.
+                        let pools = Arc::clone(&self.pools);
+                        tokio::spawn(pools.recover_payer(failed_payer, payer.id.take()));
+                    }
+                },
+                (recorder.run_step("wait", due_ms, wait)).map(|_| recorder.clock.time_ms())
             );
+            if payee.paid_ms.get().is_none()
+                && (payer.settled_ms).is_some_and(|settled_ms| settled_ms <= wait_end_ms)
+            {
+                recorder.lock_measurement().add_missed_payment(offset_ms);
+            }
         }
         let proved_ms = payer.times.proved_ms.get();
         if proved_ms.is_none() {
@@ -163,13 +180,11 @@ impl MemberPayments {
                 payee_ms.map(|time_ms| time_ms + hidden_ms),
             ),
             (Figure::PayerBytes, payer.byte_count),
-            (
-                Figure::WalletBytes,
-                byte_counts.map(|(first, second)| first + second),
-            ),
         ] {
             measurement.add_value(offset_ms, figure, value);
         }
+        let byte_count = byte_counts.map(|(first, second)| first + second);
+        measurement.add_wallet_bytes(offset_ms, arrival.destination, byte_count);
     }
 
     /// The invoice has no amount, because its payer is chosen later.
@@ -214,8 +229,11 @@ impl MemberPayments {
         let scan_ms = due_ms - CONFIRMATION_MS;
         clock.sleep_until(scan_ms).await;
         recorder.record_delay(offset_ms, Figure::PayerLagMs, scan_ms);
-        let payer = (self.pools.take_payer(source))
-            .with_context(|| format!("every payer of shard-{source} has a payment in progress"))?;
+        let payer = self.pools.take_payer(source).ok_or_else(|| StepError {
+            cause: "generator_no_payer",
+            detail: format!("every payer of shard-{source} has a payment in progress"),
+        })?;
+        let payer = progress.payer.insert(payer);
         let session = self
             .factory
             .open_paying_session(&payer.device, Arc::clone(&progress.times))?;
@@ -232,8 +250,9 @@ impl MemberPayments {
                 ..PaymentOptions::default()
             },
         );
+        let id = wallet.select_payment_id(&invoice).await?;
         let transfer = Transfer {
-            id: wallet.select_payment_id(&invoice).await?,
+            id: progress.id.insert(id).clone(),
             id_origin: PaymentIdOrigin::Generated,
             payee: invoice,
             amount: TransferAmount::Exact(payer.next_amount()),
@@ -252,7 +271,14 @@ impl MemberPayments {
             .status;
         ensure!(
             status == PaymentStatus::Settled,
-            "the payment has status={status}"
+            StepError {
+                cause: match status {
+                    PaymentStatus::Refunded => "refunded",
+                    PaymentStatus::Failed => "failed",
+                    _ => "unsettled",
+                },
+                detail: format!("the payment has status={status}"),
+            }
         );
         progress.settled_ms = Some(clock.time_ms());
         progress.byte_count = Some(session.byte_count());
@@ -261,7 +287,9 @@ impl MemberPayments {
             let detail = "a light wallet's balance has not fallen by its payment and one fee";
             (recorder.record_violation(Property::WalletView, detail.into())).await;
         }
-        self.pools.return_payer(Payer { balance, ..payer });
+        if let Some(payer) = progress.payer.take() {
+            self.pools.return_payer(Payer { balance, ..payer });
+        }
         Ok(())
     }
 
@@ -283,7 +311,10 @@ impl MemberPayments {
         let (status, started_ms) = (entry.status, recorder.clock.time_ms());
         ensure!(
             status == RequestStatus::Paid,
-            "the wait ended with status={status}"
+            StepError {
+                cause: "unpaid",
+                detail: format!("the wait ended with status={status}"),
+            }
         );
         record_status(&entry);
         let view = PayeeView {

@@ -1,11 +1,10 @@
 //! Passes the wallets' observations to the measurement and to the checker.
 
 use std::{
-    sync::{Mutex, MutexGuard},
+    sync::{Mutex, MutexGuard, OnceLock},
     time::Duration,
 };
 
-use anyhow::Context;
 use shardnote_checker::{Checker, Property};
 use shardnote_command::output::{describe_error, print_progress};
 use tokio::{
@@ -15,12 +14,13 @@ use tokio::{
 };
 
 use super::{
+    causes::{StepError, get_cause},
     measurement::{Figure, MemberMeasurement},
     schedule::TIMEOUT_MS,
 };
 use crate::{Clock, Message};
 
-/// Further failures of one step are only counted.
+/// Further failures with the same step and cause are only counted.
 const MAX_PRINTED_FAILURE_COUNT: u64 = 3;
 
 /// Collects the observations of all wallets of one generator.
@@ -28,6 +28,8 @@ pub(crate) struct Recorder {
     pub(super) clock: Clock,
     sender: Sender<Message>,
     measurement: Mutex<MemberMeasurement>,
+    /// The Unix time at which the first window starts.
+    start_ms: OnceLock<u64>,
 }
 
 impl Recorder {
@@ -36,7 +38,12 @@ impl Recorder {
             clock,
             sender,
             measurement: Mutex::default(),
+            start_ms: OnceLock::new(),
         }
+    }
+
+    pub(super) fn set_start(&self, start_ms: u64) {
+        self.start_ms.get_or_init(|| start_ms);
     }
 
     pub fn lock_measurement(&self) -> MutexGuard<'_, MemberMeasurement> {
@@ -66,20 +73,28 @@ impl Recorder {
     ) -> Option<T> {
         let remaining_ms = (due_ms + TIMEOUT_MS).saturating_sub(self.clock.time_ms());
         let result = timeout(Duration::from_millis(remaining_ms), Box::pin(operation)).await;
-        self.count_failure(
-            step,
-            result
-                .with_context(|| format!("it has not ended within timeout_ms={TIMEOUT_MS}"))
-                .flatten(),
-        )
+        let result = result.map_err(|_| StepError {
+            cause: "step_timeout",
+            detail: format!("it has not ended within timeout_ms={TIMEOUT_MS}"),
+        });
+        self.count_failure(step, due_ms, result.map_err(Into::into).flatten())
     }
 
-    /// Counts an error as a failure of `step`.
-    pub(super) fn count_failure<T>(&self, step: &str, result: anyhow::Result<T>) -> Option<T> {
+    /// Counts an error as a failure of `step`, in the window of `due_ms`.
+    pub(super) fn count_failure<T>(
+        &self,
+        step: &str,
+        due_ms: u64,
+        result: anyhow::Result<T>,
+    ) -> Option<T> {
+        let offset_ms =
+            (self.start_ms.get()).map_or(0, |&start_ms| due_ms.saturating_sub(start_ms));
         let count_error = |error: &anyhow::Error| {
-            if self.lock_measurement().add_failure(step) <= MAX_PRINTED_FAILURE_COUNT {
+            let cause = get_cause(error);
+            let failure_count = self.lock_measurement().add_failure(offset_ms, step, cause);
+            if failure_count <= MAX_PRINTED_FAILURE_COUNT {
                 print_progress(&format!(
-                    "A light wallet failed at step={step}: {}",
+                    "A light wallet failed at step={step} offset_ms={offset_ms} with cause={cause}: {}",
                     describe_error(error)
                 ));
             }

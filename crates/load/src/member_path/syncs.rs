@@ -35,7 +35,8 @@ pub(super) async fn run_daily_syncs(
         let (factory, recorder) = (Arc::clone(factory), Arc::clone(recorder));
         tasks.spawn(async move {
             let device = factory.create_device(ShardId(rand::random_range(0..shard_count) as u8));
-            let Some(device) = recorder.count_failure("sync", device.map_err(Into::into)) else {
+            let (device, due_ms) = (device.map_err(Into::into), start_ms + first_offset_ms);
+            let Some(device) = recorder.count_failure("sync", due_ms, device) else {
                 return;
             };
             for offset_ms in (first_offset_ms..duration_ms).step_by(day_ms as usize) {
