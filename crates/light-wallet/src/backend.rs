@@ -134,8 +134,22 @@ impl LightBackend {
         self.context().clock.monotonic_time()
     }
 
-    /// Runs a complete sync, unless one has started after `min_start`.
+    /// Runs a complete sync, unless one has started after `min_start`. The pending transactions wait
+    /// for it for only one timeout.
     async fn sync_since(&self, min_start: Duration) -> Result<()> {
+        let resubmit = async {
+            self.context().clock.sleep(self.pool().timeout()).await;
+            self.follow_pending_transactions().await?;
+            loop {
+                self.run_followers(Duration::MAX).await?;
+            }
+        };
+        match select(pin!(self.share_sync(min_start)), pin!(resubmit)).await {
+            Either::Left((result, _)) | Either::Right((result, _)) => result,
+        }
+    }
+
+    async fn share_sync(&self, min_start: Duration) -> Result<()> {
         let mut last_sync_start = self.last_sync_start.lock().await;
         if last_sync_start.is_none_or(|start| start <= min_start) {
             let start = self.monotonic_time();

@@ -1,5 +1,4 @@
-//! Searches downloaded batches like tag tables. The tail is the home shard's batches that it has not
-//! minted yet; reading it shows same-shard payments while the zone or the root is down.
+//! Searches downloaded batches like tag tables.
 
 use std::collections::{BTreeMap, HashMap};
 
@@ -13,21 +12,19 @@ use shardnote_protocol::{
     spend_context::CompleteGroups,
     tag::LookupKey,
     tree::{BatchTree, Frontier},
-    witness::TreeKind,
 };
 use shardnote_wallet_core::{
     account::Account,
     context::Context,
-    error::{GatewayFault, Result, WalletError},
+    error::{GatewayFault, Result},
     platform::MaybeSend,
     store::Purchase,
 };
 
 use crate::{
-    checkpoint::VerifiedCheckpoint,
     hit::{BatchLocation, Hit},
     keys::{KeyId, TagId},
-    operators::{DECODING_TICKS_PER_EPOCH, OperatorPool},
+    operators::OperatorPool,
     search::TagSearch,
     state::read_search,
 };
@@ -237,7 +234,7 @@ pub(crate) fn find_purchases(account: &Account, blocks: &[CompactBlock]) -> Vec<
     purchases
 }
 
-fn list_outputs(block: &CompactBlock) -> impl Iterator<Item = &CompactOutput> {
+pub(crate) fn list_outputs(block: &CompactBlock) -> impl Iterator<Item = &CompactOutput> {
     block
         .transactions
         .iter()
@@ -266,60 +263,5 @@ impl OperatorPool {
         let mut blocks = segment.await?.into_inner().blocks;
         blocks.retain(|block| block.header.height <= last_height);
         Ok(blocks)
-    }
-
-    /// Searches the tail of `checkpoint`, and adds the paths of the hits to it.
-    pub async fn read_tail(
-        &self,
-        checkpoint: &mut VerifiedCheckpoint,
-        mut searcher: BatchSearcher,
-    ) -> Result<Vec<Hit>> {
-        let (leaf_count, last_height) = (
-            checkpoint.cursor.local_frontier.leaf_count(),
-            checkpoint.cursor.height(),
-        );
-        let Some(start) = checkpoint
-            .tail_start
-            .filter(|start| start.position < leaf_count)
-        else {
-            return Ok(Vec::new());
-        };
-        let conflict = || WalletError::ConflictingBlock {
-            height: start.height,
-        };
-        let frontier = checkpoint
-            .rewind_frontier(TreeKind::Local, start.position)
-            .ok_or_else(conflict)?;
-        let (mut paths, mut height, mut hits) =
-            (PathCollector::new(frontier), start.height, Vec::new());
-        while paths.frontier.leaf_count() < leaf_count && height <= last_height {
-            let blocks = self.fetch_blocks(height, last_height).await?;
-            height += blocks.len() as u64;
-            let batches = blocks.iter().filter_map(|block| {
-                let location = BatchLocation::from_local_batch(&block.header.batch_header()?);
-                Some(Batch {
-                    location,
-                    outputs: list_outputs(block).cloned().collect(),
-                })
-            });
-            let batches = batches.collect();
-            let purchases = find_purchases(&self.context.account, &blocks);
-            let mut new_hits = searcher
-                .search_batches(
-                    &self.context,
-                    batches,
-                    purchases,
-                    &mut paths,
-                    &mut checkpoint.groups,
-                )
-                .await?;
-            attach_transactions(&mut new_hits, &blocks);
-            hits.extend(new_hits);
-            self.wait_for_tick(DECODING_TICKS_PER_EPOCH).await;
-        }
-        if paths.frontier != checkpoint.cursor.local_frontier {
-            return Err(conflict());
-        }
-        Ok(hits)
     }
 }

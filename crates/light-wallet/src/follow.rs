@@ -26,6 +26,7 @@ use shardnote_wallet_core::{
 
 use crate::{
     apply::{apply_decision, apply_hits},
+    background_sync::BackgroundSync,
     checkpoint::{VerifiedCheckpoint, get_leaf_counts},
     hit::{BatchLocation, Hit},
     operators::TIMEOUT_EPOCH_COUNT,
@@ -64,6 +65,13 @@ struct Subscription {
     deadline: Duration,
 }
 
+/// A subscription after one of its events.
+enum StreamState {
+    Open,
+    Complete,
+    EndedEarly,
+}
+
 /// Drives a stored transaction until every healthy shard has minted it, or it has failed.
 pub(crate) struct Follower {
     synchronizer: Synchronizer,
@@ -72,6 +80,10 @@ pub(crate) struct Follower {
     id: TransactionId,
     head_index: usize,
     subscription: Option<Subscription>,
+    /// It shows whether the transaction is saved, has expired or conflicts.
+    sync: BackgroundSync,
+    /// The gateway that has ended the last stream early.
+    suspect: Option<Arc<Gateway>>,
     /// A gateway's refusal is not authenticated, so it only brings this time forward.
     next_sync_at: Duration,
     next_submission_at: Duration,
@@ -113,6 +125,8 @@ impl Follower {
             id,
             head_index,
             subscription: None,
+            sync: BackgroundSync::default(),
+            suspect: None,
             next_sync_at: context.clock.monotonic_time()
                 + context.get_epoch_duration(SYNC_DELAY_EPOCH_COUNT),
             next_submission_at: Duration::ZERO,
@@ -121,9 +135,19 @@ impl Follower {
 
     /// Waits for the next event and stores it. Tells whether there is more to follow.
     pub async fn process_next_event(&mut self) -> Result<bool> {
+        if self.subscription.is_none() && !self.prepare_submission().await? {
+            return Ok(false);
+        }
+        let mut sync = std::mem::take(&mut self.sync);
+        let result = sync.run_beside(self.follow_subscription()).await;
+        self.sync = sync;
+        result
+    }
+
+    /// Submits the transaction if it has no stream, and stores the next event.
+    async fn follow_subscription(&mut self) -> Result<bool> {
         let mut subscription = match self.subscription.take() {
             Some(subscription) => subscription,
-            None if !self.prepare_submission().await? => return Ok(false),
             // The syncs of `prepare_submission` find whether it is saved or has expired.
             None if self.is_withdrawn().await? => return Ok(true),
             None => match self.subscribe().await {
@@ -132,16 +156,21 @@ impl Follower {
             },
         };
         match self.receive_event(&mut subscription).await {
-            Ok(is_open) => {
-                self.subscription = is_open.then_some(subscription);
-                Ok(is_open)
+            Ok(StreamState::Open) => {
+                self.subscription = Some(subscription);
+                Ok(true)
+            }
+            Ok(StreamState::Complete) => Ok(false),
+            Ok(StreamState::EndedEarly) => {
+                if subscription.batch.is_some() {
+                    // This gateway could prolong the sync beyond `UNIFORM_WAIT_EPOCH_COUNT`.
+                    subscription.gateway.mark_failed();
+                }
+                (self.suspect, self.next_sync_at) = (Some(subscription.gateway), Duration::ZERO);
+                Ok(true)
             }
             Err(AttemptError::Gateway(fault)) => {
-                let failure = subscription.gateway.record_fault(fault);
-                self.registry
-                    .lock_state()
-                    .last_error
-                    .get_or_insert(failure.to_string());
+                self.record_fault(&subscription.gateway, fault);
                 Ok(true)
             }
             Err(AttemptError::Wallet(error)) if error.is_gateway_failure() => {
@@ -175,27 +204,51 @@ impl Follower {
         true
     }
 
-    /// Syncs if that is due, and tells whether the transaction is still pending or lacks its mask.
+    fn record_fault(&self, gateway: &Gateway, fault: GatewayFault) {
+        let failure = gateway.record_fault(fault);
+        (self.registry.lock_state().last_error).get_or_insert(failure.to_string());
+    }
+
+    /// Starts a sync if that is due, and tells whether the transaction is still open.
     async fn prepare_submission(&mut self) -> Result<bool> {
         let context = self.context().clone();
-        context.clock.sleep_until(self.next_submission_at).await;
-        self.next_submission_at =
-            context.clock.monotonic_time() + context.get_epoch_duration(1) / 2;
-        if context.clock.monotonic_time() >= self.next_sync_at {
-            self.next_sync_at =
-                context.clock.monotonic_time() + context.get_epoch_duration(SYNC_DELAY_EPOCH_COUNT);
-            match self.synchronizer.sync_completely().await {
-                // A submission needs only one gateway.
-                Err(error) if error.is_gateway_failure() => _ = self.record_error(error),
-                result => result?,
-            }
+        let pause = context.clock.sleep_until(self.next_submission_at);
+        self.sync.run_beside(pause).await;
+        let now = context.clock.monotonic_time();
+        self.next_submission_at = now + context.get_epoch_duration(1) / 2;
+        if now >= self.next_sync_at && self.sync.start_sync(&self.synchronizer) {
+            self.next_sync_at = now + context.get_epoch_duration(SYNC_DELAY_EPOCH_COUNT);
         }
+        // An honest gateway ends the stream of a transaction that conflicts or has expired. The sync
+        // may take as long to confirm that as the gateway could have stayed silent.
+        let suspect = self.suspect.take();
+        if suspect.is_some() {
+            self.sync.wait_for_end(&self.synchronizer).await;
+        }
+        match self.sync.take_error() {
+            // A submission needs only one gateway.
+            Some(error) if error.is_gateway_failure() => _ = self.record_error(error),
+            error => error.map_or(Ok(()), Err)?,
+        }
+        let is_open = self.is_open().await?;
+        if let Some(gateway) = suspect.filter(|_| is_open) {
+            let fault = GatewayFault::Withheld {
+                kind: "transaction with its anchor",
+                height: self.transaction.effects.anchor_height,
+            };
+            self.record_fault(&gateway, fault);
+        }
+        Ok(is_open)
+    }
+
+    /// Tells whether the transaction is still pending or lacks its mask.
+    async fn is_open(&mut self) -> Result<bool> {
         let (id, commitment) = (self.id, self.head_commitment());
         let is_open = move |store: &Store| {
             Ok(store.list_pending_transaction_ids()?.contains(&id)
                 || has_undecided_head(store, Some(commitment))?)
         };
-        context.read_store(is_open).await
+        self.context().read_store(is_open).await
     }
 
     async fn subscribe(&mut self) -> Result<Subscription> {
@@ -231,11 +284,10 @@ impl Follower {
         .await
     }
 
-    /// Returns false after the last event.
     async fn receive_event(
         &mut self,
         subscription: &mut Subscription,
-    ) -> Result<bool, AttemptError> {
+    ) -> Result<StreamState, AttemptError> {
         let (clock, timeout) = (
             Arc::clone(&self.context().clock),
             self.synchronizer.pool.timeout(),
@@ -260,7 +312,7 @@ impl Follower {
                     subscription.deadline = clock.monotonic_time() + timeout / 16;
                 }
                 self.registry.lock_state().last_error = verdict.err().map(|error| error.detail);
-                return Ok(true);
+                return Ok(StreamState::Open);
             }
             (Some(FollowEvent::Saved(saved)), None) => {
                 self.store_saved(subscription, *saved).await?;
@@ -274,28 +326,12 @@ impl Follower {
             }
             (Some(FollowEvent::Minted(status)), _) if subscription.is_decided => {
                 store_status(self.context().clone(), *status).await?;
-                return Ok(false);
+                return Ok(StreamState::Complete);
             }
-            _ => {
-                self.next_sync_at = Duration::ZERO;
-                if subscription.batch.is_some() {
-                    // This gateway could prolong the sync beyond `UNIFORM_WAIT_EPOCH_COUNT`.
-                    subscription.gateway.mark_failed();
-                }
-                let height = self.transaction.effects.anchor_height;
-                // An honest gateway ends the stream of a transaction that conflicts or has expired.
-                return match self.prepare_submission().await? {
-                    true => Err(GatewayFault::Withheld {
-                        kind: "transaction with its anchor",
-                        height,
-                    }
-                    .into()),
-                    false => Ok(false),
-                };
-            }
+            _ => return Ok(StreamState::EndedEarly),
         }
         subscription.deadline = clock.monotonic_time() + timeout;
-        Ok(true)
+        Ok(StreamState::Open)
     }
 
     async fn store_saved(

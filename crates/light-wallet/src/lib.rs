@@ -12,6 +12,7 @@
 
 mod apply;
 mod backend;
+mod background_sync;
 mod blocks;
 mod checkpoint;
 pub mod claims;
@@ -34,6 +35,7 @@ mod search;
 mod state;
 mod sync;
 mod tables;
+mod tail;
 mod till;
 mod wait;
 

@@ -14,6 +14,7 @@ use std::convert::Infallible;
 use std::sync::{Arc, RwLock, RwLockReadGuard, RwLockWriteGuard};
 use std::time::Duration;
 
+use futures::stream::BoxStream;
 use futures::{StreamExt, stream};
 use shardnote_api::proto::{Payload, records_server};
 use shardnote_api::server::ConnectionQuota;
@@ -22,15 +23,17 @@ use shardnote_api::{ApiError, ClientOptions};
 use shardnote_pir::messages::PeerFailure;
 use shardnote_pir::operator::OperatorIdentity;
 use shardnote_pir::operator::records::{
-    Admission, DOWN_EPOCH_PERCENTAGE, EntryFailure, PreparedSeal, RecentLedger,
+    Admission, CheckpointStream, DOWN_EPOCH_PERCENTAGE, EntryFailure, PreparedSeal, RecentLedger,
 };
-use shardnote_pir::{CohortRequest, MAX_SLOT_COUNT, RecordReply, RecordRequest};
+use shardnote_pir::{
+    CohortRequest, MAX_SLOT_COUNT, MAX_STREAM_EPOCH_COUNT, RecordReply, RecordRequest,
+};
 use shardnote_protocol::chain::ChainId;
 use shardnote_protocol::network::Network;
 use shardnote_protocol::operator::OperatorKey;
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 use tonic::{Request, Response, Status};
 
 use self::cohorts::{CohortRunner, NewMember};
@@ -201,12 +204,12 @@ impl RecordService {
         })
     }
 
-    /// Returns the only reply to `request`, if it cannot start. While no choice of peers would let it
+    /// Returns the replies to `request`, if it cannot join a cohort. While no choice of peers would let it
     /// start, it waits without any pass, which also spaces the wallet's retries.
     async fn check_request(
         &self,
         request: &RecordRequest,
-    ) -> Result<Option<RecordReply>, ApiError> {
+    ) -> Result<Option<BoxStream<'static, RecordReply>>, ApiError> {
         let refuse_as_entry = || {
             self.count_refusal("entry_failed");
             let detail = EntryFailure.to_string();
@@ -227,8 +230,7 @@ impl RecordService {
         });
         drop(timeout(self.state.epoch * DOWN_EPOCH_PERCENTAGE / 100, decision).await);
         if !self.state.read_ledger().can_start_stream(request) {
-            self.count_refusal("expired");
-            return Ok(Some(RecordReply::Expired));
+            return Ok(Some(self.stream_checkpoints(request)));
         }
         let (cause, peer_index) = match self.peers.conditions().check_admission(&request.peers) {
             Admission::Start => return self.check_load().map(|()| None),
@@ -237,7 +239,29 @@ impl RecordService {
             Admission::WaitForNetwork => return Err(refuse_as_entry()),
         };
         self.count_refusal(cause);
-        Ok(Some(RecordReply::PeerFailed(PeerFailure { peer_index })))
+        let reply = RecordReply::PeerFailed(PeerFailure { peer_index });
+        Ok(Some(stream::iter([reply]).boxed()))
+    }
+
+    /// Rule RECORD-7: answers a `request` whose next table is gone.
+    fn stream_checkpoints(&self, request: &RecordRequest) -> BoxStream<'static, RecordReply> {
+        let (state, epoch) = (self.state.clone(), self.state.epoch);
+        let start = Some((CheckpointStream::new(request), Duration::ZERO));
+        let replies = stream::unfold(start, move |next| {
+            let state = state.clone();
+            async move {
+                let (mut checkpoints, delay) = next?;
+                sleep(delay).await;
+                let reply = checkpoints.take_reply(&state.read_ledger());
+                if matches!(reply, RecordReply::Expired) {
+                    state.metrics.record_refusals.count_event("expired");
+                    return Some((reply, None));
+                }
+                let delay = CheckpointStream::get_reply_interval(epoch);
+                Some((reply, Some((checkpoints, delay))))
+            }
+        });
+        (replies.take_until(sleep(epoch * MAX_STREAM_EPOCH_COUNT))).boxed()
     }
 
     fn count_refusal(&self, cause: &'static str) {
@@ -259,9 +283,12 @@ impl records_server::Records for RecordService {
         let request: RecordRequest = decode_request(request.get_ref())?;
         let slot_count = request.count_slots().map_err(convert_error)?;
         let reservation = self.reserve_slots(&quota, slot_count)?;
-        if let Some(reply) = self.check_request(&request).await? {
-            let reply = Payload::from_value(&reply);
-            return Ok(Response::new(stream::iter([Ok(reply)]).boxed()));
+        if let Some(replies) = self.check_request(&request).await? {
+            let replies = replies.map(move |reply| {
+                let _ = &reservation;
+                Ok(Payload::from_value(&reply))
+            });
+            return Ok(Response::new(replies.boxed()));
         }
         let (replies, mut receiver) = mpsc::channel(MAX_UNSENT_REPLY_COUNT);
         let member = NewMember {

@@ -3,9 +3,9 @@
 //! Rule RECORD-6: a record never causes or moves a request, so each update is followed by a pause
 //! until a tick.
 
-use std::{sync::Arc, time::Duration};
+use std::{pin::pin, sync::Arc, time::Duration};
 
-use futures::future::join;
+use futures::future::{Either, join, select};
 use shardnote_pir::{RecordUpdate, list_tag_days};
 use shardnote_protocol::{header::Header, request::get_tag_period, tag::LookupKey};
 use shardnote_wallet_core::{
@@ -18,11 +18,10 @@ use shardnote_wallet_core::{
 use super::{
     slots::WaitTarget,
     stream::{Event, RecordStream},
+    tail_search::TailSearch,
     updates::UpdateChain,
 };
 use crate::{
-    apply::apply_hits,
-    blocks::BatchSearcher,
     keys::TagId,
     operators::{
         CALL_TICKS_PER_EPOCH, DECODING_TICKS_PER_EPOCH, OperatorPool, TIMEOUT_EPOCH_COUNT,
@@ -46,7 +45,7 @@ const WALLET_STREAM_EPOCH_COUNT: u32 = 4;
 pub(super) enum Step {
     /// Nothing is stored.
     Idle,
-    /// An update is stored, and the updates up to `height` are verified.
+    /// An update or a segment of the tail is stored, and the blocks up to `height` are read and verified.
     Stored {
         height: u64,
         /// Whether the update may have changed a request. That depends on payments.
@@ -79,8 +78,7 @@ pub(super) struct Listener {
     unread_mint: Option<(u64, u64)>,
     /// When an entry gateway has last withheld a table.
     withheld_at: Option<Duration>,
-    /// While the tail is long: the last block of it that is searched, and when.
-    tail: Option<(SyncedBlock, Duration)>,
+    tail: TailSearch,
 }
 
 /// What a stream looks up.
@@ -97,6 +95,8 @@ fn read_request_sequence(store: &Store) -> Result<u64> {
 impl Listener {
     /// Receives the payments to `target` that the home shard mints after `cursor`.
     pub fn new(pool: &OperatorPool, target: WaitTarget, cursor: Cursor) -> Self {
+        let searched_block =
+            matches!(target, WaitTarget::NewRequest(_)).then(|| SyncedBlock::from_cursor(&cursor));
         Self {
             target,
             timestamp_ms: cursor.timestamp_ms(),
@@ -113,13 +113,14 @@ impl Listener {
             unreached_fence: None,
             unread_mint: None,
             withheld_at: None,
-            tail: None,
+            tail: TailSearch::new(searched_block),
         }
     }
 
     /// Ends the stream. The next one continues without a gap.
     pub fn close_stream(&mut self) {
         (self.stream, self.unreached_fence) = (None, None);
+        self.tail.cancel_round();
     }
 
     /// Unlike the end of [`Self::receive_event`], this time depends on no payment.
@@ -134,7 +135,8 @@ impl Listener {
             > max_delay.as_millis() as i128
     }
 
-    /// Handles one reply or one fault. Fails only if no group of operators starts a stream.
+    /// Handles one reply, one fault or one segment of the tail. Fails only if no group of operators
+    /// starts a stream, or if no gateway serves the tail.
     pub async fn receive_event(&mut self, pool: &OperatorPool) -> Result<Step> {
         let context = &pool.context;
         context.clock.sleep_until(self.resume_at).await;
@@ -154,7 +156,19 @@ impl Listener {
             Some(stream) => stream,
             None => self.open_stream(pool, None).await?,
         };
-        let event = stream.receive_event(pool.timeout() / 2).await;
+        self.tail.update_round(pool);
+        let reply = stream.receive_event(pool.timeout() / 2);
+        let outcome = match select(pin!(self.tail.wait_for_commit()), pin!(reply)).await {
+            Either::Left((result, _)) => Either::Left(result),
+            Either::Right((event, _)) => Either::Right(event),
+        };
+        let event = match outcome {
+            Either::Left(result) => {
+                self.stream = Some((stream, slots));
+                return result.map(|()| self.build_stored_step(true));
+            }
+            Either::Right(event) => event,
+        };
         let received_at = clock.monotonic_time();
         self.received_at = received_at;
         let is_outdated =
@@ -176,7 +190,7 @@ impl Listener {
             return Ok(Step::Idle);
         }
         let result = match event {
-            Ok(Event::Expired) if self.has_expired => return Ok(Step::Gap),
+            Ok(Event::Expired) if self.has_expired => return self.restart_without_gap(pool).await,
             // The gateway may just have restarted, and a complete sync costs more than a whole wait.
             Ok(Event::Expired) => {
                 self.has_expired = true;
@@ -194,6 +208,9 @@ impl Listener {
         match result {
             Ok(step) => {
                 self.stream = Some((stream, slots));
+                if (self.tail).schedule_round(self.updates.reader().height(), received_at) {
+                    self.pause_until_tick(pool, received_at);
+                }
                 Ok(step)
             }
             Err(AttemptError::Wallet(error)) => Err(error),
@@ -217,6 +234,27 @@ impl Listener {
                 Ok(Step::Failed)
             }
         }
+    }
+
+    fn build_stored_step(&self, is_applied: bool) -> Step {
+        Step::Stored {
+            height: (self.updates.checked_height()).min(self.tail.searched_height()),
+            is_applied,
+        }
+    }
+
+    /// Continues at a new checkpoint if the shard has minted no unread leaf, because a sync would then
+    /// neither find a record nor move the position.
+    async fn restart_without_gap(&mut self, pool: &OperatorPool) -> Result<Step> {
+        let (context, checkpoint) = (&pool.context, pool.fetch_checkpoint(None).await?);
+        let cursor = checkpoint.cursor.clone();
+        if cursor.receipt_frontier.leaf_count() != self.updates.reader().next_position() {
+            return Ok(Step::Gap);
+        }
+        pool.commit_findings(checkpoint, |_| Ok(())).await?;
+        (self.updates, self.has_expired) = (UpdateChain::new(context, cursor), false);
+        self.resume_at = self.received_at + context.get_epoch_duration(1);
+        Ok(Step::Failed)
     }
 
     fn get_stream_epoch_count(&self) -> u32 {
@@ -312,54 +350,19 @@ impl Listener {
         if has_answers {
             (self.fault_count, self.has_expired) = (0, false);
         }
-        match is_tail_long {
-            true => self.search_tail(pool).await?,
-            false => self.tail = None,
-        }
+        self.tail.is_tail_long = is_tail_long;
         match is_withholding {
             true => Err(GatewayFault::Behind {
                 height: header.height,
             }
             .into()),
-            false => Ok(Step::Stored {
-                height: self.updates.checked_height(),
-                is_applied: is_verified || is_tail_long,
-            }),
+            false => Ok(self.build_stored_step(is_verified)),
         }
     }
 
     fn pause_until_tick(&mut self, pool: &OperatorPool, reply_time: Duration) {
         let tick = pool.context.get_epoch_duration(1) / DECODING_TICKS_PER_EPOCH;
         self.resume_at = round_up_to_tick(reply_time, pool.context.clock.monotonic_time(), tick);
-    }
-
-    /// Searches the home shard's unminted batches, at most twice in an epoch.
-    async fn search_tail(&mut self, pool: &OperatorPool) -> Result<()> {
-        let context = &pool.context;
-        let read_block = match self.tail {
-            Some((_, time)) if self.resume_at < time + context.get_epoch_duration(1) / 2 => {
-                return Ok(());
-            }
-            Some((block, _)) => block,
-            None => {
-                context
-                    .read_store(|store| store.read_synced_block())
-                    .await?
-            }
-        };
-        context.clock.sleep_until(self.resume_at).await;
-        let started_at = self.resume_at;
-        let mut checkpoint = pool.fetch_checkpoint(Some(read_block)).await?;
-        let hits = (pool.read_tail(&mut checkpoint, BatchSearcher::new(None, false))).await?;
-        let (block, read_at) = (
-            SyncedBlock::from_cursor(&checkpoint.cursor),
-            context.clock.monotonic_time(),
-        );
-        pool.commit_findings(checkpoint, move |store| apply_hits(store, &hits))
-            .await?;
-        self.tail = Some((block, started_at));
-        self.pause_until_tick(pool, read_at);
-        Ok(())
     }
 
     /// Rule RECORD-5: tells whether the entry gateway sends checkpoints, but not their tables. A tick

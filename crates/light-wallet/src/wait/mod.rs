@@ -6,6 +6,7 @@
 mod listener;
 mod slots;
 mod stream;
+mod tail_search;
 mod updates;
 
 use std::{

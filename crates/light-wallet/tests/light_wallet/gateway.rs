@@ -51,6 +51,8 @@ pub enum Fault {
     SilentPeers,
     /// It answers after 4 epochs.
     Slow,
+    /// It sends each segment after 4 epochs.
+    SlowSegments,
     /// Each reply counts as 16 MiB, like a segment of a busy ledger.
     LargeReplies,
     CorruptAnswers,
@@ -216,7 +218,9 @@ impl MemoryGateway {
             .world
             .record_call(self.operator_index, method, request.len());
         tokio::time::sleep(ROUND_TRIP_TIME).await;
-        if fault == Some(Fault::Slow) {
+        if fault == Some(Fault::Slow)
+            || fault == Some(Fault::SlowSegments) && method.ends_with("/GetSegment")
+        {
             tokio::time::sleep(4 * EPOCH).await;
         }
         match fault {

@@ -26,6 +26,7 @@ mod observer;
 mod operators;
 mod oracle;
 mod orders;
+mod outages;
 mod payers;
 mod privacy;
 mod properties;

@@ -16,7 +16,7 @@ use crate::{
 
 /// Issues an invoice, and watches it for `epoch_count` epochs. After 4 epochs it calls `pay` with the
 /// invoice and the index of the entry gateway. Returns the time from that call until `paid`.
-async fn watch_new_invoice(
+pub async fn watch_new_invoice(
     phone: &Device,
     epoch_count: u32,
     pay: impl FnOnce(&PaymentUri, usize),

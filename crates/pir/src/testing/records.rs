@@ -22,8 +22,8 @@ use super::{Fault, MemoryOperators};
 use crate::{
     GatewayProgress, RecordReader, RecordReply, RecordRequest,
     operator::records::{
-        Cohort, CohortShares, CohortSources, MemberReply, PeerTracker, RecentLedger, SealedBatch,
-        TableBuilder, answer_cohorts,
+        CheckpointStream, Cohort, CohortShares, CohortSources, MemberReply, PeerTracker,
+        RecentLedger, SealedBatch, TableBuilder, answer_cohorts,
     },
 };
 
@@ -42,7 +42,8 @@ pub struct MemoryCohort {
     tracker: PeerTracker,
     /// Of each source: its operator's index, its shares, and a leaf of its next table.
     sources: Vec<(usize, CohortShares, u64)>,
-    expired_members: Vec<usize>,
+    /// The members whose next table is gone, each with the time of its next reply.
+    checkpoint_streams: Vec<(usize, CheckpointStream, Duration)>,
     /// The index of an operator that is late, and the position after its newest table.
     pub late_operator: Option<(usize, u64)>,
 }
@@ -133,7 +134,11 @@ impl MemoryRecords {
             cohort,
             entry_index,
             sources: open_sources(operators, entry_index, sources),
-            expired_members: Vec::from_iter(expired.into_iter().map(|(_, index)| index)),
+            checkpoint_streams: Vec::from_iter(
+                (expired.iter()).map(|(request, index)| {
+                    (*index, CheckpointStream::new(request), Duration::ZERO)
+                }),
+            ),
         }
     }
 }
@@ -224,8 +229,17 @@ impl MemoryCohort {
             }
         }
         let conditions = (self.tracker).compute_conditions(get_table_end(self.entry_index), now);
-        let expired = self.expired_members.drain(..);
-        let mut replies = Vec::from_iter(expired.map(|index| (index, Ok(RecordReply::Expired))));
+        let mut replies = Vec::new();
+        for (index, stream, due_at) in &mut self.checkpoint_streams {
+            if now >= *due_at {
+                let reply = stream.take_reply(&records.ledger);
+                *due_at = match reply {
+                    RecordReply::Expired => Duration::MAX,
+                    _ => now + CheckpointStream::get_reply_interval(records.epoch),
+                };
+                replies.push((*index, Ok(reply)));
+            }
+        }
         self.cohort
             .send_replies(&records.ledger, &conditions, now, |&index, reply| {
                 replies.push((index, reply));

@@ -28,7 +28,7 @@ use crate::{
 /// The index of the entry gateway among the sources. The peers follow it.
 pub const OWN_SOURCE_INDEX: usize = 0;
 /// A member gets a message after at most this percentage of an epoch. It exceeds a tick under load.
-const HEARTBEAT_EPOCH_PERCENTAGE: u32 = 60;
+pub(super) const HEARTBEAT_EPOCH_PERCENTAGE: u32 = 60;
 /// The most answers that a source is ahead of a member, and that wait for a member's shard.
 const MAX_QUEUED_ANSWER_COUNT: usize = 128;
 

@@ -6,8 +6,10 @@
 //! | `nodes`, `recent` | Keep the recent tables, tree nodes and shard headers |
 //! | `shares` | Answer many standing queries in one pass over a table |
 //! | `conditions` | Rank the gateways of the other operators by their progress |
+//! | `checkpoints` | Serve the waits of a shard that has stopped minting |
 //! | `cohort` | Combine the 4 answers of each query, and decide when its wallet gets what |
 
+mod checkpoints;
 mod cohort;
 mod conditions;
 mod nodes;
@@ -17,6 +19,7 @@ mod table;
 mod ticks;
 
 pub use self::{
+    checkpoints::CheckpointStream,
     cohort::{Cohort, CohortSources, EntryFailure, MemberReply, OWN_SOURCE_INDEX},
     conditions::{
         Admission, Condition, DOWN_EPOCH_PERCENTAGE, GatewayStatus, PeerConditions, PeerTracker,

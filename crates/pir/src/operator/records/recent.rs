@@ -214,7 +214,7 @@ impl RecentLedger {
         blocks.rfind(|(_, summary)| summary.minted_seal.leaf_count <= leaf_count)
     }
 
-    /// Returns the nodes of both trees, if they reach back to `counts`.
+    /// Returns the nodes of both trees, if they have all leaves from `counts` to the newest checkpoint.
     fn get_nodes(
         &self,
         shard: ShardId,
@@ -224,8 +224,10 @@ impl RecentLedger {
             &self.shards.get(&shard)?.local_nodes,
             self.receipt_nodes.as_ref()?,
         );
-        (local.positions().start <= counts.local && receipt.positions().start <= counts.receipt)
-            .then_some((local, receipt))
+        let has_receipt_nodes = receipt.positions().start <= counts.receipt
+            || (self.find_checkpoint(shard))
+                .is_some_and(|new| new.counts.receipt == counts.receipt);
+        (local.positions().start <= counts.local && has_receipt_nodes).then_some((local, receipt))
     }
 
     fn count_tables_before(&self, position: u64) -> usize {

@@ -1,0 +1,173 @@
+//! During an outage, neither a payment nor a wait depends on work that the outage makes long.
+
+use std::time::Duration;
+
+use shardnote_protocol::{chain::ChainId, request::RequestKind::Invoice};
+use shardnote_wallet_core::{
+    Outcome,
+    PaymentStatus::{Pending, Settled},
+    RequestEntry, WaitTarget,
+};
+use tokio::time::{Instant, timeout};
+
+use crate::{
+    gateway::Fault,
+    harness::{Device, EPOCH, FEE, HOME_SHARD, REMOTE_SHARD, World, build_options},
+    records::watch_new_invoice,
+};
+
+/// Takes the calls so far, and counts those of each of `methods`.
+fn count_calls<const N: usize>(world: &World, methods: [&str; N]) -> [usize; N] {
+    let calls = world.take_calls();
+    methods.map(|method| calls.iter().filter(|call| call.method == method).count())
+}
+
+/// Saves one batch on each shard in each of `epoch_count` epochs.
+async fn run_traffic(world: &World, epoch_count: u32) {
+    for _ in 0..epoch_count {
+        world.save_traffic(2);
+        world.wait_for_epochs(1).await;
+    }
+}
+
+/// Watches `entry` for `epoch_count` epochs, and returns the time until it was paid.
+async fn watch_invoice(phone: &Device, entry: &RequestEntry, epoch_count: u32) -> Option<Duration> {
+    let (started_at, mut delay) = (Instant::now(), None);
+    let record_payment = |entry: &RequestEntry| {
+        if entry.outcome == Some(Outcome::Paid) {
+            delay.get_or_insert(started_at.elapsed());
+        }
+    };
+    let (id, duration) = (entry.id.parse().unwrap(), epoch_count * EPOCH);
+    phone
+        .watch_request(id, duration, record_payment)
+        .await
+        .unwrap();
+    delay
+}
+
+#[tokio::test(start_paused = true)]
+async fn resubmission_does_not_wait_for_the_sync_of_an_old_pending_payment() {
+    let world = World::start().await;
+    let phone = world.create_funded_wallet(100).await;
+    let (request, options) = (
+        phone.build_payment("rent", REMOTE_SHARD, 10),
+        build_options(WaitTarget::Saved),
+    );
+    world.set_all_faults(Some(Fault::DropSubmissions));
+    let recover_without_tables = async {
+        // The last dropped submission times out after the sync has become due.
+        tokio::time::sleep(EPOCH * 29 / 2).await;
+        world.set_all_faults(Some(Fault::SilentPeers));
+        world.take_calls();
+    };
+    let payment = timeout(19 * EPOCH, phone.pay(&request, &options));
+    drop(tokio::join!(payment, recover_without_tables));
+    assert_ne!(phone.read_status("rent").await, Pending);
+    assert_eq!(
+        count_calls(&world, ["GetManifest", "SubmitAndFollow"]),
+        [1, 1]
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn sync_without_tables_resubmits_the_payment_of_an_earlier_process() {
+    let world = World::start().await;
+    let phone = world.create_funded_wallet(100).await;
+    world.set_all_faults(Some(Fault::DropSubmissions));
+    phone.submit_and_exit("rent", REMOTE_SHARD, 10).await;
+    world.set_all_faults(Some(Fault::SilentPeers));
+    timeout(5 * EPOCH, phone.sync()).await.unwrap_err();
+    assert_ne!(phone.read_status("rent").await, Pending);
+}
+
+#[tokio::test(start_paused = true)]
+async fn downloads_of_a_new_invoice_do_not_grow_with_the_outage() {
+    let mut segment_counts = Vec::new();
+    for outage_epoch_count in [5, 50] {
+        let world = World::start().await;
+        let phone = world.create_wallet().await;
+        world.cut_off_chains(&[ChainId::Root]);
+        run_traffic(&world, outage_epoch_count).await;
+        let delay = watch_new_invoice(&phone, 8, |invoice, _| {
+            world.save_income(HOME_SHARD, invoice, 50)
+        });
+        assert!(delay.await.unwrap() < 2 * EPOCH);
+        segment_counts.push(count_calls(&world, ["GetSegment"]));
+        assert_eq!(phone.pay_member("all", HOME_SHARD, 50 - FEE).await, Settled);
+    }
+    assert_eq!(segment_counts[0], segment_counts[1]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn payment_in_the_first_segment_of_a_long_tail_is_shown_and_spendable() {
+    let world = World::start().await;
+    let phone = world.create_wallet().await;
+    world.cut_off_chains(&[ChainId::Root]);
+    let (entry, invoice) = phone.issue_entry(Invoice, None).await.unwrap();
+    world.save_income(HOME_SHARD, &invoice, 50);
+    run_traffic(&world, 40).await;
+    world.set_all_faults(Some(Fault::SlowSegments));
+    assert!(watch_invoice(&phone, &entry, 6).await.is_some());
+    assert_eq!(phone.pay_member("all", HOME_SHARD, 50 - FEE).await, Settled);
+}
+
+#[tokio::test(start_paused = true)]
+async fn records_replace_a_slow_download_of_the_tail_once_the_root_returns() {
+    let world = World::start().await;
+    let phone = world.create_wallet().await;
+    world.cut_off_chains(&[ChainId::Root]);
+    let (entry, invoice) = phone.issue_entry(Invoice, None).await.unwrap();
+    run_traffic(&world, 40).await;
+    world.set_all_faults(Some(Fault::SlowSegments));
+    let pay_after_outage = async {
+        world.wait_for_epochs(1).await;
+        world.cut_off_chains(&[]);
+        world.save_income(REMOTE_SHARD, &invoice, 50);
+    };
+    let (delay, ()) = tokio::join!(watch_invoice(&phone, &entry, 12), pay_after_outage);
+    assert!(delay.is_some_and(|delay| delay < 4 * EPOCH), "{delay:?}");
+    assert_eq!(count_calls(&world, ["GetSegment"]), [1]);
+}
+
+/// Rule RECORD-7. A gateway starts streams within its newest 102 tables.
+#[tokio::test(start_paused = true)]
+async fn wait_on_a_shard_that_mints_nothing_needs_one_stream_and_no_sync() {
+    let world = World::start().await;
+    let phone = world.create_wallet().await;
+    world.cut_off_chains(&[ChainId::Shard(HOME_SHARD)]);
+    let outputs = vec![world.create_payee(REMOTE_SHARD).plan_output(1)];
+    for _ in 0..135 {
+        world.save_transactions([world.build_transaction(REMOTE_SHARD, outputs.clone())]);
+        world.wait_for_epochs(1).await;
+    }
+    let delay = watch_new_invoice(&phone, 10, |invoice, _| {
+        world.save_income(HOME_SHARD, invoice, 50)
+    });
+    assert!(delay.await.unwrap() < 2 * EPOCH);
+    assert_eq!(
+        count_calls(&world, ["FollowRecords", "GetManifest"]),
+        [1, 0]
+    );
+
+    // Once the shard has minted the tables that are gone, only a sync reads them.
+    let delay = watch_new_invoice(&phone, 15, |invoice, _| {
+        world.save_income(REMOTE_SHARD, invoice, 7);
+        world.cut_off_chains(&[]);
+    });
+    delay.await;
+    assert!(matches!(count_calls(&world, ["GetManifest"]), [1..=2]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn expired_streams_cause_a_sync_only_after_a_mint() {
+    let world = World::start().await;
+    let phone = world.create_wallet().await;
+    world.set_all_faults(Some(Fault::ExpiredTables));
+    let delay = watch_new_invoice(&phone, 12, |invoice, _| {
+        assert_eq!(count_calls(&world, ["GetManifest"]), [0]);
+        world.save_income(REMOTE_SHARD, invoice, 50);
+    });
+    assert!(delay.await.unwrap() < 3 * EPOCH);
+    assert_eq!(count_calls(&world, ["GetManifest"]), [1]);
+}
