@@ -63,6 +63,10 @@ pub enum GatewayError {
         "RESTART-2: a recovery record has abandoned the archived block of chain={chain} at height={height}"
     )]
     AbandonedBranch { chain: ChainId, height: u64 },
+    #[error(
+        "RESTART-2: {path:?} is missing or damaged, so the stored tables may precede a recovery of the root"
+    )]
+    UnknownBranch { path: PathBuf },
     #[error("cannot set up the runtime")]
     Runtime(#[source] io::Error),
     #[error("a task of the gateway failed")]

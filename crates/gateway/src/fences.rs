@@ -7,20 +7,21 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use futures::stream::FuturesUnordered;
-use futures::{Stream, StreamExt, stream};
+use futures::{FutureExt, Stream, StreamExt, stream};
 use shardnote_api::ApiError;
 use shardnote_protocol::chain::{ChainId, ShardId};
 use shardnote_protocol::chain_map::ChainMap;
 use shardnote_protocol::committee_tracker::CommitteeTracker;
 use shardnote_protocol::digest::Digest;
 use shardnote_protocol::fence::{
-    Fence, FenceRequest, FenceVote, FencedBlock, MAX_NONCE_COUNT, NoncePath, NonceTree,
+    Fence, FenceVote, FencedBlock, MAX_NONCE_COUNT, NoncePath, NonceTree,
 };
 use shardnote_protocol::genesis::{COMMITTEE_SIZE, QUORUM_SIZE};
 use shardnote_protocol::signature::PublicKey;
 use tokio::sync::{Semaphore, mpsc, oneshot};
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 
+use crate::channel::CallClass;
 use crate::committee::Committee;
 use crate::ledger::Ledger;
 use crate::paying::PaymentReader;
@@ -34,43 +35,19 @@ const MIN_PROCESS_INTERVAL: Duration = Duration::from_millis(4);
 const MAX_OPEN_BATCH_COUNT: usize = 16;
 const TIMEOUT_EPOCH_COUNT: u32 = 5;
 
+const GET_FENCES_METHOD: &str = "/shardnote.v1.Ingest/GetFences";
+
 type BatchResult = Result<Arc<FencedBlock>, ApiError>;
+type NonceResult = Result<(NoncePath, Arc<FencedBlock>), ApiError>;
+/// The fences of a list of nonces: each block with the paths of its consecutive nonces.
+type FenceRuns = Vec<(Arc<FencedBlock>, Vec<NoncePath>)>;
+
+/// By followed shard.
+pub type FenceBatchers = Arc<ChainMap<FenceBatcher>>;
 
 struct QueuedNonce {
     nonce: [u8; 32],
-    reply: oneshot::Sender<(NoncePath, BatchResult)>,
-}
-
-/// Where a process gets its fences.
-pub enum FenceSource {
-    /// By followed shard.
-    Nodes(Arc<ChainMap<FenceBatcher>>),
-    /// One ingest process batches the nonces of all of the operator's processes.
-    Ingest(Arc<UpstreamPool>, Arc<PaymentReader>),
-}
-
-impl FenceSource {
-    /// Returns a fence of a followed shard, whose block this process can serve.
-    pub async fn fetch_fence(&self, request: FenceRequest) -> Result<Fence, ApiError> {
-        match self {
-            Self::Nodes(batchers) => {
-                batchers[&ChainId::Shard(request.shard)]
-                    .fetch_fence(request.nonce)
-                    .await
-            }
-            Self::Ingest(pool, payments) => {
-                // An earlier hedge would make a second copy collect the votes of a busy shard too.
-                let call = pool.call_copies(ChainId::Shard(request.shard), pool.epoch, |copy| {
-                    copy.client.get_fence(&request, Duration::ZERO)
-                });
-                let fence = call.await?;
-                let tip = payments.wait_for_tip(request.shard, fence.block.proof.header.height);
-                (timeout(pool.epoch * TIMEOUT_EPOCH_COUNT, tip).await)
-                    .map_err(|_| build_timeout_error())??;
-                Ok(fence)
-            }
-        }
-    }
+    reply: oneshot::Sender<NonceResult>,
 }
 
 /// The earliest time of the process's next batch. The shards take turns.
@@ -130,34 +107,122 @@ impl FenceBatcher {
         payments: Arc<PaymentReader>,
         pacer: BatchPacer,
     ) -> (Self, impl Future<Output = Infallible>) {
-        let (queue, receiver) = mpsc::channel(MAX_NONCE_COUNT);
-        let timeout = committee.epoch * TIMEOUT_EPOCH_COUNT;
+        let epoch = committee.epoch;
         let create_permits = |_| Arc::new(Semaphore::new(MAX_OPEN_BATCH_COUNT));
-        let collector = VoteCollector {
+        let collector = Arc::new(VoteCollector {
             shard,
             committee,
             tracker,
             ledger,
             payments,
             call_permits: (0..COMMITTEE_SIZE).map(create_permits).collect(),
+        });
+        Self::start(epoch, pacer, move |nonces| {
+            collector.clone().fetch_fences(nonces)
+        })
+    }
+
+    /// Like [`Self::new`], for a process that passes each batch to ingest in one call. So a stalled
+    /// shard holds at most [`MAX_OPEN_BATCH_COUNT`] streams, however many of its wallets ask.
+    pub fn from_ingest(
+        shard: ShardId,
+        pool: Arc<UpstreamPool>,
+        payments: Arc<PaymentReader>,
+    ) -> (Self, impl Future<Output = Infallible>) {
+        // Ingest paces the shards, so here none waits for another.
+        Self::start(pool.epoch, BatchPacer::default(), move |nonces| {
+            relay_nonces(pool.clone(), payments.clone(), (shard, nonces))
+        })
+    }
+
+    fn start<F: Future<Output = Result<FenceRuns, ApiError>>>(
+        epoch: Duration,
+        pacer: BatchPacer,
+        fetch_fences: impl Fn(Vec<[u8; 32]>) -> F,
+    ) -> (Self, impl Future<Output = Infallible>) {
+        let (queue, receiver) = mpsc::channel(MAX_NONCE_COUNT);
+        let batch_timeout = epoch * TIMEOUT_EPOCH_COUNT;
+        let answer_batch = move |batch: Vec<QueuedNonce>| {
+            let fences = fetch_fences(batch.iter().map(|queued| queued.nonce).collect());
+            timeout(batch_timeout, fences).map(|result| {
+                send_replies(batch, result.unwrap_or_else(|_| Err(build_timeout_error())))
+            })
         };
-        (
-            Self { queue, timeout },
-            collector.serve_queue(stream_batches(receiver, pacer)),
-        )
+        let batches = stream_batches(receiver, pacer).map(answer_batch);
+        let task = (batches.buffer_unordered(MAX_OPEN_BATCH_COUNT).collect())
+            // The queue closes only while the gateway is being dropped.
+            .then(|()| std::future::pending());
+        let timeout = batch_timeout;
+        (Self { queue, timeout }, task)
     }
 
     /// Returns a fence whose block this gateway can serve.
-    async fn fetch_fence(&self, nonce: [u8; 32]) -> Result<Fence, ApiError> {
-        let (reply, receiver) = oneshot::channel();
-        (self.queue.try_send(QueuedNonce { nonce, reply })).map_err(|_| ApiError::Overloaded {
-            detail: format!("FENCE-2: max_nonce_count={MAX_NONCE_COUNT} nonces are waiting"),
-        })?;
-        let reply = timeout(self.timeout, receiver).await;
-        let (path, block) = (reply.ok().and_then(Result::ok)).ok_or_else(build_timeout_error)?;
-        let block = FencedBlock::clone(&*block?);
-        Ok(Fence { path, block })
+    pub async fn fetch_fence(&self, nonce: [u8; 32]) -> Result<Fence, ApiError> {
+        let (block, mut paths) = self.fetch_fences(&[nonce]).await?.remove(0);
+        Ok(Fence {
+            path: paths.remove(0),
+            block: Arc::unwrap_or_clone(block),
+        })
     }
+
+    /// Like [`Self::fetch_fence`], for all of `nonces` or none.
+    pub async fn fetch_fences(&self, nonces: &[[u8; 32]]) -> Result<FenceRuns, ApiError> {
+        let permits =
+            (self.queue.try_reserve_many(nonces.len())).map_err(|_| ApiError::Overloaded {
+                detail: format!("FENCE-2: max_nonce_count={MAX_NONCE_COUNT} nonces are waiting"),
+            })?;
+        let receivers = Vec::from_iter(permits.zip(nonces).map(|(permit, &nonce)| {
+            let (reply, receiver) = oneshot::channel();
+            permit.send(QueuedNonce { nonce, reply });
+            receiver
+        }));
+        let (deadline, mut runs) = (Instant::now() + self.timeout, FenceRuns::new());
+        for receiver in receivers {
+            let reply = timeout_at(deadline, receiver).await;
+            let (path, block) =
+                (reply.ok().and_then(Result::ok)).ok_or_else(build_timeout_error)??;
+            match runs.last_mut() {
+                Some((last_block, paths)) if Arc::ptr_eq(last_block, &block) => paths.push(path),
+                _ => runs.push((block, vec![path])),
+            }
+        }
+        Ok(runs)
+    }
+}
+
+fn send_replies(batch: Vec<QueuedNonce>, result: Result<FenceRuns, ApiError>) {
+    // The client of a reply may have disconnected.
+    let mut replies = batch.into_iter().map(|queued| queued.reply);
+    match result {
+        Ok(runs) => {
+            for (block, paths) in runs {
+                for (path, reply) in paths.into_iter().zip(&mut replies) {
+                    drop(reply.send(Ok((path, block.clone()))));
+                }
+            }
+        }
+        Err(error) => replies.for_each(|reply| drop(reply.send(Err(error.clone())))),
+    }
+}
+
+/// One ingest process batches the nonces of all of the operator's processes.
+async fn relay_nonces(
+    pool: Arc<UpstreamPool>,
+    payments: Arc<PaymentReader>,
+    request: (ShardId, Vec<[u8; 32]>),
+) -> Result<FenceRuns, ApiError> {
+    let shard = request.0;
+    // An earlier hedge would make a second copy collect the votes of a busy shard too.
+    let call = pool.call_copies(ChainId::Shard(shard), pool.epoch, |copy| {
+        copy.run_call(CallClass::Fence, shard.0.into(), |connection| {
+            (connection.client).call_with_payload(GET_FENCES_METHOD, &request, Duration::ZERO)
+        })
+    });
+    let runs: FenceRuns = call.await?;
+    let heights = runs.iter().map(|(block, _)| block.proof.header.height);
+    let height = heights.max().unwrap_or(1);
+    payments.wait_for_tip(shard, height).await?;
+    Ok(runs)
 }
 
 fn build_timeout_error() -> ApiError {
@@ -169,25 +234,11 @@ fn build_timeout_error() -> ApiError {
 }
 
 impl VoteCollector {
-    async fn serve_queue(self, batches: impl Stream<Item = Vec<QueuedNonce>>) -> Infallible {
-        batches
-            .map(|batch| self.answer_batch(batch))
-            .buffer_unordered(MAX_OPEN_BATCH_COUNT)
-            .collect::<()>()
-            .await;
-        // The queue closes only while the gateway is being dropped.
-        std::future::pending().await
-    }
-
-    async fn answer_batch(&self, batch: Vec<QueuedNonce>) {
-        let tree = NonceTree::new(batch.iter().map(|queued| &queued.nonce));
-        let collection = self.collect_votes(tree.root());
-        let result = timeout(self.committee.epoch * TIMEOUT_EPOCH_COUNT, collection).await;
-        let result = result.unwrap_or_else(|_| Err(build_timeout_error()));
-        for (index, queued) in batch.into_iter().enumerate() {
-            // The client may have disconnected.
-            let _ = queued.reply.send((tree.get_path(index), result.clone()));
-        }
+    async fn fetch_fences(self: Arc<Self>, nonces: Vec<[u8; 32]>) -> Result<FenceRuns, ApiError> {
+        let tree = NonceTree::new(&nonces);
+        let block = self.collect_votes(tree.root()).await?;
+        let paths = (0..nonces.len()).map(|index| tree.get_path(index));
+        Ok(vec![(block, paths.collect())])
     }
 
     /// Waits for any 7 votes that a block has reached, so a false view delays nothing.

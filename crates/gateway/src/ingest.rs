@@ -6,8 +6,8 @@ use futures::{FutureExt, StreamExt, stream};
 use shardnote_api::proto::ingest_server::Ingest;
 use shardnote_api::proto::{Empty, Payload};
 use shardnote_api::server::Scheduler;
-use shardnote_api::service::{PayloadStream, get_client_quota};
-use shardnote_protocol::chain::ChainId;
+use shardnote_api::service::{PayloadStream, decode_request, get_client_quota};
+use shardnote_protocol::chain::{ChainId, ShardId};
 use shardnote_protocol::signature::PublicKey;
 use tokio::sync::broadcast;
 use tonic::{Request, Response, Status};
@@ -15,12 +15,13 @@ use tonic::{Request, Response, Status};
 use crate::chains::ChainStarter;
 use crate::committee::Committees;
 use crate::feed::FeedUpdate;
+use crate::fences::FenceBatchers;
 use crate::follower::{ChainLateness, Follower};
 use crate::history::HistoryTasks;
 use crate::ledger::Ledger;
 use crate::monitoring::Monitor;
 use crate::publisher::Publisher;
-use crate::queries::{ArchiveReader, find_query_handler};
+use crate::queries::{ArchiveReader, find_query_handler, require_record};
 use crate::trees::maintain_tree;
 
 /// About 10 s and 170 MB of the peak. A subscriber that is further behind must subscribe again. Its
@@ -67,6 +68,7 @@ pub fn start_following(
 
 pub struct IngestService {
     pub publisher: Arc<Publisher>,
+    pub fences: FenceBatchers,
     pub operator: PublicKey,
     pub scheduler: Arc<Scheduler>,
 }
@@ -104,6 +106,14 @@ impl Ingest for IngestService {
                 ))),
             });
         Ok(Response::new(stream::iter(states).chain(updates).boxed()))
+    }
+
+    async fn get_fences(&self, request: Request<Payload>) -> Result<Response<Payload>, Status> {
+        self.check_operator(&request)?;
+        let (shard, nonces): (ShardId, Vec<[u8; 32]>) = decode_request(request.get_ref())?;
+        let batcher = require_record(self.fences.get(ChainId::Shard(shard)))?;
+        let fences = batcher.fetch_fences(&nonces).await?;
+        Ok(Response::new(Payload::from_value(&fences)))
     }
 
     /// The sender has already applied the limits of its client.

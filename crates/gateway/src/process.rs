@@ -17,7 +17,7 @@ use shardnote_api::proto::tables_server::TablesServer;
 use shardnote_api::server::{Scheduler, ServerOptions, serve_router};
 use shardnote_api::service::require_network_id;
 use shardnote_api::{ClientOptions, add_key_change_service};
-use shardnote_protocol::chain::ChainId;
+use shardnote_protocol::chain::{ChainId, ShardId};
 use shardnote_protocol::chain_map::ChainMap;
 use shardnote_protocol::committee_tracker::CommitteeTracker;
 use shardnote_protocol::network::Network;
@@ -27,13 +27,13 @@ use tokio::net::TcpListener;
 use tokio::task::JoinSet;
 use tonic::service::Routes;
 
-use crate::archive::{Archive, ROOT_RECORD_FILE};
+use crate::archive::Archive;
 use crate::chains::ChainStarter;
 use crate::committee::Committees;
 use crate::config::{GatewayConfig, GatewayRole, add_network_options};
 use crate::error::GatewayError;
 use crate::feed::FeedBuilder;
-use crate::fences::{BatchPacer, FenceBatcher, FenceSource};
+use crate::fences::{BatchPacer, FenceBatcher, FenceBatchers};
 use crate::forwarding::{Forwarder, GrpcIo, ProofScreen};
 use crate::ingest::{IngestService, start_following};
 use crate::ledger::{Ledger, Source};
@@ -44,8 +44,9 @@ use crate::queries::ArchiveReader;
 use crate::reads::SegmentReader;
 use crate::records::RecordService;
 use crate::relays::{KeyChangeRelay, TableRelay};
+use crate::root_record::RootRecord;
 use crate::service::GatewayService;
-use crate::subscriber::{Subscriber, check_root_record};
+use crate::subscriber::Subscriber;
 use crate::tables::TableService;
 use crate::trees::Trees;
 use crate::upstream::{UpstreamPool, UpstreamRuntime};
@@ -285,7 +286,7 @@ impl Assembly {
     }
 
     /// Fills the ledger from the nodes.
-    fn start_ingest(&mut self, routes: Routes, reader: ArchiveReader) -> (Routes, FenceSource) {
+    fn start_ingest(&mut self, routes: Routes, reader: ArchiveReader) -> (Routes, FenceBatchers) {
         let tracker = reader.archive.committees.clone();
         let fences = self.start_fences(tracker.clone());
         // A feed without lookup keys would give the receivers tables in which no payment is found.
@@ -298,6 +299,7 @@ impl Assembly {
         if let Some(key) = feed_key {
             let service = IngestService {
                 publisher,
+                fences: fences.clone(),
                 operator: key.public_key(),
                 scheduler: self.settings.server_options.scheduler.clone(),
             };
@@ -308,26 +310,36 @@ impl Assembly {
     }
 
     /// Collects the fence votes of each followed shard.
-    fn start_fences(&mut self, tracker: CommitteeTracker) -> FenceSource {
-        let (batchers, pacer) = (Arc::<ChainMap<_>>::default(), BatchPacer::default());
+    fn start_fences(&mut self, tracker: CommitteeTracker) -> FenceBatchers {
         let (committees, ledger) = (self.committees.clone(), self.ledger.clone());
-        let (payments, source) = (self.payments.clone(), FenceSource::Nodes(batchers.clone()));
-        self.chains.add_following_part(move |chain| {
-            let ChainId::Shard(shard) = chain else {
-                return None;
-            };
-            let (batcher, task) = FenceBatcher::new(
+        let (payments, pacer) = (self.payments.clone(), BatchPacer::default());
+        self.start_batchers(move |shard| {
+            FenceBatcher::new(
                 shard,
-                committees.get_committee(chain),
+                committees.get_committee(ChainId::Shard(shard)),
                 tracker.clone(),
                 ledger.clone(),
                 payments.clone(),
                 pacer.clone(),
-            );
+            )
+        })
+    }
+
+    fn start_batchers<F: Future<Output = Infallible> + Send + 'static>(
+        &mut self,
+        create_batcher: impl Fn(ShardId) -> (FenceBatcher, F) + Send + 'static,
+    ) -> FenceBatchers {
+        let batchers = FenceBatchers::default();
+        let result = batchers.clone();
+        self.chains.add_following_part(move |chain| {
+            let ChainId::Shard(shard) = chain else {
+                return None;
+            };
+            let (batcher, task) = create_batcher(shard);
             batchers.get_or_insert_with(chain, || batcher);
             Some(task.map(Ok).boxed())
         });
-        source
+        result
     }
 
     /// Fills the ledger from the operator's ingest processes.
@@ -335,7 +347,7 @@ impl Assembly {
         &mut self,
         routes: Routes,
         pool: Arc<UpstreamPool>,
-    ) -> (Routes, FenceSource) {
+    ) -> (Routes, FenceBatchers) {
         let subscriber = Subscriber {
             pool: pool.clone(),
             ledger: self.ledger.clone(),
@@ -348,10 +360,11 @@ impl Assembly {
         let interceptor = require_network_id(self.ledger.genesis.id());
         let relay = KeyChangeRelay(pool.clone(), self.ledger.genesis.clone());
         let key_changes = CommitteesServer::with_interceptor(relay, interceptor);
-        (
-            routes.add_service(key_changes),
-            FenceSource::Ingest(pool, self.payments.clone()),
-        )
+        let payments = self.payments.clone();
+        let fences = self.start_batchers(move |shard| {
+            FenceBatcher::from_ingest(shard, pool.clone(), payments.clone())
+        });
+        (routes.add_service(key_changes), fences)
     }
 
     /// Builds the light wallets' tables, or relays to the processes that do.
@@ -374,9 +387,8 @@ impl Assembly {
             )));
         }
         if config.role == GatewayRole::Sync {
-            let path = config.data_directory.join(ROOT_RECORD_FILE);
-            self.tasks
-                .spawn(check_root_record(self.ledger.clone(), path));
+            let record = RootRecord::read(&config.data_directory)?;
+            self.tasks.spawn(record.follow_root(self.ledger.clone()));
         }
         let (key, ledger) = (operator_key.as_ref(), self.ledger.clone());
         let workers = self.get_workers();
@@ -443,7 +455,7 @@ impl Assembly {
     }
 
     /// Serves blocks, spend contexts and submissions. A forwarder connects only once it is used.
-    fn start_wallet_service(&mut self, routes: Routes, fences: FenceSource) -> Routes {
+    fn start_wallet_service(&mut self, routes: Routes, fences: FenceBatchers) -> Routes {
         let genesis = self.ledger.genesis.clone();
         let forwarders = self.start_forwarders();
         let service = GatewayService {

@@ -47,6 +47,7 @@ pub struct ArchiveReader {
 pub trait Query: BorshSerialize + BorshDeserialize + Send + Sync + 'static {
     /// Identifies the type in a request.
     const KIND: u8;
+    const PRIORITY: Priority;
     type Answer: BorshSerialize + BorshDeserialize + Send + 'static;
 
     /// The archive of `reader` follows `chain`.
@@ -59,6 +60,7 @@ pub struct BlockQuery(pub u64);
 
 impl Query for BlockQuery {
     const KIND: u8 = 0;
+    const PRIORITY: Priority = Priority::Payment;
     type Answer = FeedBlock;
 
     fn answer(self, reader: &ArchiveReader, chain: ChainId) -> Result<FeedBlock, ApiError> {
@@ -75,6 +77,7 @@ pub struct GroupsQuery(pub Vec<GroupId>);
 
 impl Query for GroupsQuery {
     const KIND: u8 = 1;
+    const PRIORITY: Priority = Priority::Payment;
     type Answer = Vec<Group>;
 
     fn answer(self, reader: &ArchiveReader, chain: ChainId) -> Result<Vec<Group>, ApiError> {
@@ -88,6 +91,7 @@ pub struct OutputsQuery(pub Vec<BatchHeader>);
 
 impl Query for OutputsQuery {
     const KIND: u8 = 2;
+    const PRIORITY: Priority = Priority::Sync;
     type Answer = Vec<Vec<CompactOutput>>;
 
     fn answer(self, reader: &ArchiveReader, _: ChainId) -> Result<Self::Answer, ApiError> {
@@ -106,6 +110,7 @@ pub struct BatchesQuery(pub Vec<BatchHeader>);
 
 impl Query for BatchesQuery {
     const KIND: u8 = 3;
+    const PRIORITY: Priority = Priority::Wait;
     type Answer = Vec<Arc<Batch>>;
 
     fn answer(self, reader: &ArchiveReader, chain: ChainId) -> Result<Self::Answer, ApiError> {
@@ -122,6 +127,7 @@ pub struct PayerCiphertextsQuery(pub Vec<u64>);
 
 impl Query for PayerCiphertextsQuery {
     const KIND: u8 = 4;
+    const PRIORITY: Priority = Priority::Sync;
     type Answer = Vec<Vec<PayerCiphertext>>;
 
     fn answer(self, reader: &ArchiveReader, chain: ChainId) -> Result<Self::Answer, ApiError> {
@@ -141,6 +147,7 @@ pub struct RootSegmentQuery(pub u64);
 
 impl Query for RootSegmentQuery {
     const KIND: u8 = 5;
+    const PRIORITY: Priority = Priority::Sync;
     type Answer = Segment<Block>;
 
     fn answer(self, reader: &ArchiveReader, chain: ChainId) -> Result<Self::Answer, ApiError> {
@@ -162,6 +169,7 @@ pub struct SegmentQuery(pub SegmentForm, pub u64);
 
 impl Query for SegmentQuery {
     const KIND: u8 = 6;
+    const PRIORITY: Priority = Priority::Sync;
     type Answer = (Vec<u8>, u64);
 
     fn answer(self, reader: &ArchiveReader, chain: ChainId) -> Result<Self::Answer, ApiError> {
@@ -198,6 +206,7 @@ pub struct FrameQuery(pub Range<u64>);
 
 impl Query for FrameQuery {
     const KIND: u8 = 7;
+    const PRIORITY: Priority = Priority::Sync;
     type Answer = Vec<u8>;
 
     fn answer(self, reader: &ArchiveReader, chain: ChainId) -> Result<Vec<u8>, ApiError> {
@@ -211,19 +220,19 @@ type QueryHandler = fn(&ArchiveReader, &Payload) -> Result<Payload, ApiError>;
 
 /// Returns the priority and the handler of the encoding of a [`Query::KIND`], a chain and a query.
 pub fn find_query_handler(request: &Payload) -> Result<(Priority, QueryHandler), ApiError> {
-    fn get_handler<Q: Query>(priority: Priority) -> (Priority, QueryHandler) {
-        (priority, ArchiveReader::answer_query::<Q>)
+    fn get_handler<Q: Query>() -> (Priority, QueryHandler) {
+        (Q::PRIORITY, ArchiveReader::answer_query::<Q>)
     }
     // The first byte is the format version.
     Ok(match request.data.get(1).copied() {
-        Some(BlockQuery::KIND) => get_handler::<BlockQuery>(Priority::Payment),
-        Some(GroupsQuery::KIND) => get_handler::<GroupsQuery>(Priority::Payment),
-        Some(OutputsQuery::KIND) => get_handler::<OutputsQuery>(Priority::Sync),
-        Some(BatchesQuery::KIND) => get_handler::<BatchesQuery>(Priority::Wait),
-        Some(PayerCiphertextsQuery::KIND) => get_handler::<PayerCiphertextsQuery>(Priority::Sync),
-        Some(RootSegmentQuery::KIND) => get_handler::<RootSegmentQuery>(Priority::Sync),
-        Some(SegmentQuery::KIND) => get_handler::<SegmentQuery>(Priority::Sync),
-        Some(FrameQuery::KIND) => get_handler::<FrameQuery>(Priority::Sync),
+        Some(BlockQuery::KIND) => get_handler::<BlockQuery>(),
+        Some(GroupsQuery::KIND) => get_handler::<GroupsQuery>(),
+        Some(OutputsQuery::KIND) => get_handler::<OutputsQuery>(),
+        Some(BatchesQuery::KIND) => get_handler::<BatchesQuery>(),
+        Some(PayerCiphertextsQuery::KIND) => get_handler::<PayerCiphertextsQuery>(),
+        Some(RootSegmentQuery::KIND) => get_handler::<RootSegmentQuery>(),
+        Some(SegmentQuery::KIND) => get_handler::<SegmentQuery>(),
+        Some(FrameQuery::KIND) => get_handler::<FrameQuery>(),
         kind => {
             let detail = format!("no query has kind={kind:?}");
             return Err(ApiError::Rejected { detail });

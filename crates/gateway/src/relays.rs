@@ -14,16 +14,22 @@ use shardnote_protocol::chain::ChainId;
 use shardnote_protocol::genesis::Genesis;
 use tonic::{Request, Response, Status};
 
+use crate::channel::CallClass;
 use crate::upstream::{Upstream, UpstreamPool, call_in_turn};
+
+const ANSWER_PEER_METHOD: &str = "/shardnote.v1.Tables/AnswerPeer";
 
 /// Makes a unary call to `upstream`, which counts it against the client of `quota`.
 async fn relay_message(
     upstream: &Upstream,
+    class: CallClass,
     method: &'static str,
     request: &impl Message,
     quota: &ConnectionQuota,
 ) -> Result<Payload, ApiError> {
-    let call = (upstream.transport).relay_call(method, request.encode_to_vec().into(), quota);
+    let call = upstream.run_call(class, quota.id(), |connection| {
+        (connection.transport).relay_call(method, request.encode_to_vec().into(), quota)
+    });
     Payload::decode(upstream.await_while_healthy(call).await?).map_err(|error| {
         ApiError::InvalidResponse {
             detail: error.to_string(),
@@ -52,7 +58,7 @@ impl Committees for KeyChangeRelay {
         let chain = (request.chain.parse::<ChainId>())
             .map_err(|error| Status::invalid_argument(error.to_string()))?;
         let call = (self.0).call_copies(chain, self.0.epoch, |copy| {
-            relay_message(copy, METHOD, &request, &quota)
+            relay_message(copy, CallClass::Metadata, METHOD, &request, &quota)
         });
         Ok(Response::new(call.await?))
     }
@@ -72,7 +78,11 @@ impl TableRelay {
         let _turn = quota.reserve_response(0).await?;
         // An operator carries many wallets, so its requests are spread. A wallet keeps one quota.
         let rotation = quota.operator().map_or(quota.id(), |_| rand::random());
-        let call = |replica| relay_message(replica, method, request.get_ref(), &quota);
+        let class = match quota.operator().is_some() && method == ANSWER_PEER_METHOD {
+            true => CallClass::Peer,
+            false => CallClass::Entry,
+        };
+        let call = |replica| relay_message(replica, class, method, request.get_ref(), &quota);
         // A second pass over the tables would only deepen an overload.
         let payload = call_in_turn(self.0.list_replicas(rotation), Duration::MAX, call).await?;
         let reservation = quota.count_pending_response(payload.data.len())?;
@@ -93,6 +103,6 @@ impl Tables for TableRelay {
     }
 
     async fn answer_peer(&self, request: Request<Payload>) -> Result<Response<Payload>, Status> {
-        (self.relay_request("/shardnote.v1.Tables/AnswerPeer", request)).await
+        (self.relay_request(ANSWER_PEER_METHOD, request)).await
     }
 }

@@ -4,7 +4,6 @@
 //! so the loss of one process costs no time. It verifies nothing: ingest has, and wallets do.
 
 use std::convert::Infallible;
-use std::path::PathBuf;
 use std::sync::Arc;
 
 use borsh::BorshDeserialize;
@@ -15,7 +14,6 @@ use shardnote_api::proto::Payload;
 use shardnote_api::service::decode_request;
 use shardnote_api::{ApiError, Transport, fetch_configurations};
 use shardnote_protocol::chain::ChainId;
-use shardnote_protocol::encoding::encode;
 use tokio::time::sleep;
 
 use crate::GatewayError;
@@ -79,7 +77,7 @@ impl Subscriber {
             detail: error.to_string(),
         };
         let mut messages = (upstream
-            .transport
+            .feed_transport
             .open_stream(SUBSCRIBE_METHOD, Default::default()))
         .await?;
         while let Some(message) = messages.try_next().await? {
@@ -114,7 +112,7 @@ impl Subscriber {
         {
             // After a gap, the download fetches this configuration too.
             ledger.genesis.adopt_recorded_configuration(header).ok();
-            fetch_configurations(&*upstream.transport, &ledger.genesis, stamp).await?;
+            fetch_configurations(&upstream.feed_transport, &ledger.genesis, stamp).await?;
             ledger.configurations.wait_for_start(stamp.number).await;
         }
         Ok(())
@@ -147,39 +145,5 @@ impl Subscriber {
             self.monitor.record_delivery(chain, false);
         }
         Ok(())
-    }
-}
-
-/// Rule RESTART-2 for the tables of a sync process, which may have been stopped during a recovery.
-/// The file at `path` names the root's last recovery record when they were begun. Fails once that differs.
-pub async fn check_root_record(
-    ledger: Arc<Ledger>,
-    path: PathBuf,
-) -> Result<Infallible, GatewayError> {
-    let (chain, mut stored_record) = (ChainId::Root, std::fs::read(&path).ok());
-    loop {
-        let state = ledger.get_state(chain);
-        if let Some(header) = &state.header {
-            let record = encode(&header.last_record());
-            match &stored_record {
-                Some(stored) if *stored == record => {}
-                Some(_) => {
-                    return Err(GatewayError::AbandonedBranch {
-                        chain,
-                        height: header.height,
-                    });
-                }
-                None => {
-                    let result = std::fs::write(&path, &record)
-                        .and_then(|()| std::fs::File::open(&path)?.sync_all());
-                    result.map_err(|source| GatewayError::File {
-                        path: path.clone(),
-                        source,
-                    })?;
-                    stored_record = Some(record);
-                }
-            }
-        }
-        ledger.wait_for_height(chain, state.height() + 1).await;
     }
 }

@@ -19,9 +19,12 @@ use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
+use crate::channel::{CallClass, Channels, Connection};
 use crate::queries::Query;
 
 const READ_METHOD: &str = "/shardnote.v1.Ingest/Read";
+/// The owner of the calls that belong to no client.
+const OWN_ID: u64 = u64::MAX;
 /// A process that takes longer for `GetHealth` counts as unreachable.
 const HEALTH_TIMEOUT_EPOCHS: u32 = 2;
 const QUERY_TIMEOUT_EPOCHS: u32 = 5;
@@ -33,8 +36,9 @@ const MAX_CONCURRENT_QUERY_COUNT: usize = 16;
 
 /// One entry of `ingest_urls` or `sync_urls`.
 pub struct Upstream {
-    pub transport: Arc<GrpcTransport>,
-    pub client: GatewayClient,
+    /// Carries only the feed, and the configurations that it needs.
+    pub feed_transport: GrpcTransport,
+    channels: Channels,
     /// It has a connection of its own, so that no backlog of calls looks like a failure.
     health_client: GatewayClient,
     /// `None` while it does not answer.
@@ -92,6 +96,17 @@ impl Upstream {
         self.lock_timestamps().clear();
     }
 
+    /// Makes `call` on a free stream of `class`, which counts against the share of `owner_id`.
+    pub async fn run_call<'a, T, F: Future<Output = Result<T, ApiError>>>(
+        &'a self,
+        class: CallClass,
+        owner_id: u64,
+        call: impl FnOnce(&'a Connection) -> F,
+    ) -> Result<T, ApiError> {
+        let permit = self.channels.reserve_stream(class, owner_id)?;
+        call(permit.connection).await
+    }
+
     /// Awaits `call`, unless the process fails its next health check first, as a paused one does.
     pub async fn await_while_healthy<T>(
         &self,
@@ -137,10 +152,9 @@ impl UpstreamPool {
             ..client_options.clone()
         };
         let create_upstream = |url: &String| {
-            let transport = Arc::new(GrpcTransport::new(url, genesis.id(), &options)?);
             Ok(Upstream {
-                client: GatewayClient::from_transport(transport.clone(), genesis.id()),
-                transport,
+                feed_transport: GrpcTransport::new(url, genesis.id(), &options)?,
+                channels: Channels::new(url, genesis.id(), &options)?,
                 health_client: GatewayClient::new(url, genesis.id(), &options)?,
                 health: watch::Sender::new(None),
                 timestamps_ms: Mutex::default(),
@@ -221,7 +235,9 @@ impl UpstreamPool {
             async move {
                 let request = (Q::KIND, chain, query);
                 pool.call_copies(chain, pool.epoch / HEDGES_PER_EPOCH, |copy| {
-                    (copy.client).call_with_payload(READ_METHOD, &request, Duration::ZERO)
+                    copy.run_call(CallClass::Query(Q::PRIORITY), OWN_ID, |connection| {
+                        (connection.client).call_with_payload(READ_METHOD, &request, Duration::ZERO)
+                    })
                 })
                 .await
             }
@@ -237,8 +253,13 @@ impl UpstreamPool {
     pub async fn list_stored_tips(&self, genesis: &Genesis) -> Vec<ChainTip> {
         let answering =
             (self.upstreams.iter()).filter(|upstream| upstream.health.borrow().is_some());
-        let calls = answering
-            .map(|upstream| upstream.await_while_healthy(upstream.client.list_chain_tips()));
+        let calls = answering.map(|upstream| {
+            upstream.await_while_healthy(upstream.run_call(
+                CallClass::Metadata,
+                OWN_ID,
+                |connection| connection.client.list_chain_tips(),
+            ))
+        });
         let answers = Vec::from_iter(join_all(calls).await.into_iter().flatten());
         // Rule HISTORY-1: a process that does not answer may hold any height.
         let is_complete = answers.len() == self.upstreams.len();

@@ -1,10 +1,10 @@
 //! Closes a connection that does not read its responses, but only while another needs their memory.
 
 use std::io;
+use std::os::fd::RawFd;
 use std::pin::Pin;
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::task::{Context, Poll, ready};
-use std::time::Duration;
 
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::sync::Notify;
@@ -13,12 +13,16 @@ use tokio::time::{Instant, sleep};
 use super::shedding::ReadBacklog;
 
 use super::quota::{ClientQuota, SMALL_CLIENT_BYTES};
+use super::send_queue::SendQueue;
 use super::shortage::SHORTAGE_POLL_INTERVAL;
 use crate::MIN_RESPONSE_BYTES_PER_SECOND;
 
-/// A connection that takes less than [`PROGRESS_BYTES`] in this time is stalled.
-const STALL_DURATION: Duration = Duration::from_millis(500);
-const PROGRESS_BYTES: usize = MIN_RESPONSE_BYTES_PER_SECOND as usize / 2;
+/// A connection whose client accepts no byte is stalled after this time.
+const MIN_STALL_SECONDS: f64 = 0.5;
+/// A client that has kept reading, or whose bytes are in flight, may pause for up to this much longer.
+const MAX_PAUSE_SECONDS: f64 = 5.0;
+/// A connection must receive at this average rate. The margin is for the headers of TCP and TLS.
+const MIN_BYTES_PER_SECOND: f64 = MIN_RESPONSE_BYTES_PER_SECOND as f64 / 2.0;
 
 /// The unsent responses of one connection.
 pub(super) struct Backlog {
@@ -31,9 +35,64 @@ struct State {
     unsent_bytes: usize,
     /// The owner of the frame that made the backlog large.
     client: Weak<ClientQuota>,
-    progress_time: Instant,
-    /// Since `progress_time`.
+    /// `None` before the first sample since that frame.
+    detector: Option<StallDetector>,
+    /// All bytes that the socket has taken.
     written_bytes: usize,
+    /// `None` unless the socket is open and has a descriptor.
+    descriptor: Option<RawFd>,
+}
+
+impl State {
+    /// Returns all bytes that the client has acknowledged, and whether further ones are in flight.
+    ///
+    /// Writes alone show no slow progress: a socket takes none until a third of its buffer is free.
+    fn read_progress(&self) -> (usize, bool) {
+        let queue = (self.descriptor.and_then(SendQueue::read)).unwrap_or_default();
+        (
+            self.written_bytes.saturating_sub(queue.byte_count),
+            queue.is_in_flight,
+        )
+    }
+}
+
+/// Tells from samples of one large backlog whether its connection is stalled.
+struct StallDetector {
+    start_time: Instant,
+    sample_time: Instant,
+    acknowledged_bytes: usize,
+    /// How far the client is ahead of [`MIN_BYTES_PER_SECOND`].
+    lead_seconds: f64,
+}
+
+impl StallDetector {
+    fn new(acknowledged_bytes: usize) -> Self {
+        Self {
+            start_time: Instant::now(),
+            sample_time: Instant::now(),
+            acknowledged_bytes,
+            lead_seconds: MIN_STALL_SECONDS,
+        }
+    }
+
+    /// Takes a result of [`State::read_progress`], and tells whether the connection is stalled.
+    fn add_sample(&mut self, (acknowledged_bytes, is_in_flight): (usize, bool)) -> bool {
+        let new_bytes = acknowledged_bytes.saturating_sub(self.acknowledged_bytes);
+        self.acknowledged_bytes += new_bytes;
+        // The first bytes only fill the receive buffer, so they earn no long pause.
+        let max_lead_seconds =
+            (self.start_time.elapsed().as_secs_f64()).clamp(MIN_STALL_SECONDS, MAX_PAUSE_SECONDS);
+        let lead_seconds = self.lead_seconds + new_bytes as f64 / MIN_BYTES_PER_SECOND
+            - self.sample_time.elapsed().as_secs_f64();
+        self.lead_seconds = lead_seconds.clamp(-MAX_PAUSE_SECONDS, max_lead_seconds);
+        self.sample_time = Instant::now();
+        self.lead_seconds
+            <= if is_in_flight {
+                -MAX_PAUSE_SECONDS
+            } else {
+                0.0
+            }
+    }
 }
 
 impl Backlog {
@@ -42,8 +101,9 @@ impl Backlog {
             state: Mutex::new(State {
                 unsent_bytes: 0,
                 client: Weak::new(),
-                progress_time: Instant::now(),
+                detector: None,
                 written_bytes: 0,
+                descriptor: None,
             }),
             growth: Notify::new(),
         })
@@ -58,7 +118,7 @@ impl Backlog {
         let was_small = state.unsent_bytes <= SMALL_CLIENT_BYTES;
         state.unsent_bytes += byte_count;
         if was_small && state.unsent_bytes > SMALL_CLIENT_BYTES {
-            (state.client, state.progress_time) = (Arc::downgrade(client), Instant::now());
+            (state.client, state.detector) = (Arc::downgrade(client), None);
             self.growth.notify_one();
         }
     }
@@ -68,11 +128,7 @@ impl Backlog {
     }
 
     fn record_write(&self, byte_count: usize) {
-        let mut state = self.lock_state();
-        state.written_bytes += byte_count;
-        if state.written_bytes >= PROGRESS_BYTES {
-            (state.progress_time, state.written_bytes) = (Instant::now(), 0);
-        }
+        self.lock_state().written_bytes += byte_count;
     }
 
     /// Returns once the connection is stalled with memory that its client or its pool lacks.
@@ -81,11 +137,14 @@ impl Backlog {
             self.growth.notified().await;
             loop {
                 sleep(SHORTAGE_POLL_INTERVAL).await;
-                let state = self.lock_state();
+                let mut state = self.lock_state();
                 if state.unsent_bytes <= SMALL_CLIENT_BYTES {
                     break;
                 }
-                if state.progress_time.elapsed() >= STALL_DURATION
+                let progress = state.read_progress();
+                let detector =
+                    (state.detector).get_or_insert_with(|| StallDetector::new(progress.0));
+                if detector.add_sample(progress)
                     && let Some(client) = state.client.upgrade()
                     && (client.shortage.is_current() || client.pool.shortage.is_current())
                 {
@@ -97,7 +156,26 @@ impl Backlog {
 }
 
 /// A socket that reports its writes to a [`Backlog`].
-pub(super) struct WatchedSocket<S>(pub S, pub Arc<Backlog>, pub ReadBacklog);
+pub(super) struct WatchedSocket<S>(S, Arc<Backlog>, ReadBacklog);
+
+impl<S> WatchedSocket<S> {
+    /// `descriptor` is that of `socket`, if it has one.
+    pub fn new(
+        socket: S,
+        descriptor: Option<RawFd>,
+        backlog: Arc<Backlog>,
+        read_backlog: ReadBacklog,
+    ) -> Self {
+        backlog.lock_state().descriptor = descriptor;
+        Self(socket, backlog, read_backlog)
+    }
+}
+
+impl<S> Drop for WatchedSocket<S> {
+    fn drop(&mut self) {
+        self.1.lock_state().descriptor = None;
+    }
+}
 
 impl<S: AsyncRead + Unpin> AsyncRead for WatchedSocket<S> {
     fn poll_read(
@@ -144,10 +222,64 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for WatchedSocket<S> {
 
 #[cfg(test)]
 mod tests {
+    use std::os::fd::AsRawFd;
+    use std::time::Duration;
+
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    use tokio::net::{TcpListener, TcpSocket};
     use tokio::time::timeout;
 
     use super::*;
     use crate::server::clients::ClientTable;
+
+    /// The small receive buffer limits the rate, so the send buffer stays full and takes no write.
+    #[tokio::test]
+    async fn a_slow_reader_makes_progress_while_its_socket_takes_no_write() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let client = TcpSocket::new_v4().unwrap();
+        client.set_recv_buffer_size(4096).unwrap();
+        let mut client = client
+            .connect(listener.local_addr().unwrap())
+            .await
+            .unwrap();
+        let (socket, backlog) = (listener.accept().await.unwrap().0, Backlog::new());
+        (socket2::SockRef::from(&socket).set_send_buffer_size(200_000)).unwrap();
+        let descriptor = Some(socket.as_raw_fd());
+        let mut socket =
+            WatchedSocket::new(socket, descriptor, backlog.clone(), Default::default());
+        socket.write_all(&[0; 100_000]).await.unwrap();
+        assert!(backlog.lock_state().read_progress().0 < 20_000);
+        client.read_exact(&mut [0; 50_000]).await.unwrap();
+        let wait_for_progress = async {
+            while !matches!(
+                backlog.lock_state().read_progress(),
+                (50_000..70_000, false)
+            ) {
+                sleep(Duration::from_millis(10)).await;
+            }
+        };
+        timeout(Duration::from_secs(60), wait_for_progress)
+            .await
+            .unwrap();
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_pause_is_longer_for_bytes_in_flight_and_after_earlier_reads() {
+        // For how many samples the client receives, whether bytes are in flight, and the first stalled sample.
+        for (active_count, is_in_flight, expected_indexes) in [
+            (1, false, 6..=7),
+            (1, true, 56..=57),
+            (20, false, 40..=41),
+            (200, false, 250..=251),
+        ] {
+            let (mut detector, mut index) = (StallDetector::new(0), 0);
+            while !detector.add_sample((index.min(active_count) * 50_000, is_in_flight)) {
+                sleep(SHORTAGE_POLL_INTERVAL).await;
+                index += 1;
+            }
+            assert!(expected_indexes.contains(&index), "index={index}");
+        }
+    }
 
     #[tokio::test(start_paused = true)]
     async fn evicts_only_a_large_stalled_backlog_during_a_shortage() {

@@ -16,9 +16,9 @@ async fn send_request(server: &Arc<ServerContext>) -> DuplexStream {
         server.clone(),
         [192, 0, 2, 1].into(),
     ));
-    tokio::spawn(
-        async move { (context.run_connection(serve_socket(socket, context.clone()))).await },
-    );
+    tokio::spawn(async move {
+        (context.run_connection(serve_socket(socket, None, context.clone()))).await
+    });
     client.write_all(b"GET / HTTP/1.0\r\n\r\n").await.unwrap();
     client
 }

@@ -36,13 +36,13 @@ impl Streams {
     }
 
     pub fn list_group_sizes(&self) -> Vec<usize> {
-        let Committee {
-            clients,
-            zone_clients,
-            gateways,
-            ..
-        } = &*self.committee;
-        vec![clients.len(), zone_clients.len(), gateways.len()]
+        let committee = &self.committee;
+        let zone_node_count = committee.list_zone_clients().len();
+        vec![
+            committee.clients.len(),
+            zone_node_count,
+            committee.gateways.len(),
+        ]
     }
 
     pub fn get_bytes(&self, node_index: usize) -> StreamBytes {
@@ -76,8 +76,8 @@ impl Streams {
             chain,
             epoch,
             clients,
-            zone_clients,
             gateways,
+            ..
         } = &*self.committee;
         let read_history = |client: &NodeClient| {
             stream_node_history(
@@ -104,7 +104,7 @@ impl Streams {
             SourceId::Fallback {
                 group: ZONE_GROUP,
                 index,
-            } => read_history(&zone_clients[index]),
+            } => read_history(self.committee.list_zone_clients()[index]),
             SourceId::Fallback { index, .. } => {
                 stream_gateway_blocks(gateways[index].clone(), *chain, height)
             }
@@ -114,12 +114,7 @@ impl Streams {
 
     /// Logs that `source` has sent invalid data. Returns whether it is a node of the chain.
     pub fn log_invalid_source(&self, source: SourceId, error: &dyn std::fmt::Display) -> bool {
-        let Committee {
-            chain,
-            clients,
-            zone_clients,
-            ..
-        } = &*self.committee;
+        let Committee { chain, clients, .. } = &*self.committee;
         match source {
             SourceId::Node(node_index)
             | SourceId::Fallback {
@@ -133,7 +128,7 @@ impl Streams {
                 group: ZONE_GROUP,
                 index,
             } => {
-                let zone_count = zone_clients.len() / clients.len();
+                let zone_count = self.committee.list_zone_clients().len() / clients.len();
                 let (zone_index, node_index) = (index % zone_count, index / zone_count);
                 tracing::warn!(%chain, zone_index, node_index, %error, "a zone's node is faulty or belongs to another network");
             }

@@ -17,6 +17,8 @@ use crate::queries::{BatchesQuery, OutputsQuery, Query, require_record};
 
 /// A seal waits for its shard blocks for an epoch divided by this, before each query.
 const RETRIES_PER_EPOCH: u32 = 4;
+/// Fewer failures are usual for a seal whose shard block is late.
+const MIN_LOGGED_FAILURE_COUNT: u64 = 16;
 /// One query returns at most this many outputs, or one batch.
 const MAX_QUERY_OUTPUT_COUNT: u32 = 1 << 14;
 
@@ -37,6 +39,7 @@ impl Ledger {
         // A block that is only late costs less than a query for its zone's copy.
         let arrival_time = self.get_arrival_time(ChainId::Root, epoch);
         let mut deadline = arrival_time.map(|time| time + self.epoch() / RETRIES_PER_EPOCH);
+        let mut failure_count = 0u64;
         loop {
             while let Some((deadline, (chain, height))) =
                 deadline.zip(self.find_awaited_block(epoch))
@@ -45,8 +48,21 @@ impl Ledger {
                     .is_ok()
             {}
             let (ledger, is_awaiting) = (self.clone(), self.find_awaited_block(epoch).is_some());
-            if let Ok(Ok(seal)) = spawn_blocking(move || ledger.read_seal(epoch)).await {
-                return seal;
+            match spawn_blocking(move || ledger.read_seal(epoch)).await {
+                Ok(Ok(seal)) => return seal,
+                Ok(Err(error)) => {
+                    failure_count += 1;
+                    if failure_count >= MIN_LOGGED_FAILURE_COUNT && failure_count.is_power_of_two()
+                    {
+                        tracing::warn!(%error, epoch, failure_count, "cannot read a seal, so the tables wait; retrying");
+                    }
+                }
+                // Any other error means that the runtime is shutting down.
+                Err(error) => {
+                    if let Ok(panic) = error.try_into_panic() {
+                        std::panic::resume_unwind(panic)
+                    }
+                }
             }
             let retry_time = Instant::now() + self.epoch() / RETRIES_PER_EPOCH;
             deadline = Some(retry_time);

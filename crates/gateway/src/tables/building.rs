@@ -25,6 +25,8 @@ const SCRUB_INTERVAL_EPOCHS: u32 = 600;
 const REPAIR_RETRY_EPOCHS: u32 = 30;
 /// One step appends at most this many epochs, which it reads concurrently.
 const MAX_STEP_EPOCH_COUNT: u64 = 16;
+/// One step appends at most this many outputs, or one epoch. That is less than a second of the peak.
+const MAX_STEP_OUTPUT_COUNT: usize = 1 << 15;
 
 pub struct LedgerSource(pub Arc<Ledger>);
 
@@ -92,6 +94,23 @@ async fn wait_for_epochs(
     Ok((timestamp_ms, seals.map(convert_seal).collect()))
 }
 
+/// Divides consecutive `epochs` into steps, after each of which the waiting requests continue.
+fn split_steps<T>(epochs: Vec<T>, count_outputs: impl Fn(&T) -> usize) -> Vec<Vec<T>> {
+    let (mut steps, mut output_count) = (Vec::<Vec<T>>::new(), 0);
+    for epoch in epochs {
+        let new_count = count_outputs(&epoch);
+        output_count += new_count;
+        match steps.last_mut() {
+            Some(step) if output_count <= MAX_STEP_OUTPUT_COUNT => step.push(epoch),
+            _ => {
+                steps.push(vec![epoch]);
+                output_count = new_count;
+            }
+        }
+    }
+    steps
+}
+
 pub async fn extend_tables(
     tables: Arc<Tables>,
     ledger: Arc<Ledger>,
@@ -103,19 +122,26 @@ pub async fn extend_tables(
     loop {
         // Rebuilding a missing page can reach later pages that are stored.
         next_epoch = tables.resume_epoch().max(next_epoch);
-        let (timestamp_ms, mut epochs) = wait_for_epochs(&ledger, next_epoch).await?;
+        let (timestamp_ms, epochs) = wait_for_epochs(&ledger, next_epoch).await?;
         next_epoch += epochs.len() as u64;
-        for attempt_count in 1u64.. {
-            let (tables, epochs) = (tables.clone(), std::mem::take(&mut epochs));
-            let Err(error) = spawn_blocking(move || tables.append_epochs(epochs)).await? else {
-                break;
-            };
-            if attempt_count.is_power_of_two() {
-                tracing::warn!(%error, attempt_count, "cannot complete a page of the tables; retrying");
+        let count_outputs = |epoch: &SealedEpoch| {
+            (epoch.batches.iter())
+                .map(|(_, outputs)| outputs.len())
+                .sum()
+        };
+        for mut epochs in split_steps(epochs, count_outputs) {
+            for attempt_count in 1u64.. {
+                let (tables, epochs) = (tables.clone(), std::mem::take(&mut epochs));
+                let Err(error) = spawn_blocking(move || tables.append_epochs(epochs)).await? else {
+                    break;
+                };
+                if attempt_count.is_power_of_two() {
+                    tracing::warn!(%error, attempt_count, "cannot complete a page of the tables; retrying");
+                }
+                sleep(epoch).await;
             }
-            sleep(epoch).await;
+            leaf_count.send_replace(tables.leaf_count());
         }
-        leaf_count.send_replace(tables.leaf_count());
         metrics.indexed.observe_age(timestamp_ms);
     }
 }
@@ -183,5 +209,24 @@ impl ScrubSchedule {
                 .max(self.pass_start_time + self.pass_interval);
             self.pass_start_time = self.next_time;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_step_has_a_bounded_number_of_outputs_or_one_epoch() {
+        let output_counts = vec![4000, 0, 28_000, 1000, 200_000, 20_000, 10_000];
+        assert_eq!(
+            split_steps(output_counts, |&count| count),
+            [
+                vec![4000, 0, 28_000],
+                vec![1000],
+                vec![200_000],
+                vec![20_000, 10_000]
+            ]
+        );
     }
 }

@@ -5,12 +5,17 @@ use std::time::{Duration, Instant};
 
 use futures::future::join_all;
 use shardnote_api::{ApiError, GatewayClient};
+use shardnote_gateway::GatewayRole;
+use shardnote_protocol::chain::ChainId;
 use shardnote_protocol::encoding::get_encoded_size;
 use shardnote_protocol::fence::{Fence, FenceError, FenceRequest};
+use shardnote_protocol::genesis::Timing;
 use shardnote_protocol::testing::TestNetwork;
+use tokio::task::JoinSet;
 
 use crate::harness::{MockNetwork, OTHER_SHARD, SHARD, SHARD_CHAIN, TIMEOUT, wait_until};
 use crate::mock_node::Behavior;
+use crate::operator_network::OperatorNetwork;
 
 const REQUEST: FenceRequest = FenceRequest {
     shard: SHARD,
@@ -90,6 +95,64 @@ async fn concurrent_nonces_share_the_votes_of_a_batch() {
     assert!(Duration::from_millis(50 * fence_count.saturating_sub(1)) <= started_at.elapsed());
 }
 
+/// The epoch is so long that no request for the stalled shard times out.
+#[tokio::test(flavor = "multi_thread")]
+async fn wallets_of_a_stalled_shard_block_no_other_fence_of_a_serving_process() {
+    let mut network = MockNetwork::start_with(2, 1, |parameters| {
+        parameters.timing = Timing::from_epoch_ms(600_000)
+    });
+    network.run_epochs(2);
+    network.set_behavior(
+        ChainId::Shard(OTHER_SHARD),
+        0..4,
+        Behavior::ClaimingView(u64::MAX),
+    );
+    let operators = OperatorNetwork::create(network).await;
+    let (network, key_file) = (&operators.network, Some(operators.write_key_file(0)));
+    let ingest = network.start_gateway_with(|config| {
+        (config.role, config.key_file) = (GatewayRole::Ingest, key_file.clone());
+    });
+    let ingest = ingest.await;
+    network.assert_follows_all(&ingest).await;
+    let serving = network.start_gateway_with(|config| {
+        let urls = vec![format!("http://{}", ingest.address)];
+        (config.role, config.key_file) = (GatewayRole::Serving, key_file);
+        (config.ingest_urls, config.sync_urls) = (urls.clone(), urls);
+        config.data_directory = Default::default();
+    });
+    let (serving, mut stalled_calls) = (serving.await, JoinSet::new());
+    network.assert_follows_all(&serving).await;
+    let request = FenceRequest {
+        shard: OTHER_SHARD,
+        ..REQUEST
+    };
+    for _ in 0..2 {
+        let client =
+            network.create_client(&format!("http://{}", serving.address), &Default::default());
+        // The reply to a later call on the same connection shows that the earlier ones have arrived.
+        let (last_client, (sender, receiver)) = (client.clone(), tokio::sync::oneshot::channel());
+        stalled_calls.spawn(async move {
+            let fences = join_all((0..700).map(|_| client.get_fence(&request, 20 * TIMEOUT)));
+            let last_call = async {
+                tokio::time::sleep(Duration::from_millis(200)).await;
+                sender.send(last_client.get_network_status().await.is_ok())
+            };
+            drop(tokio::join!(fences, last_call));
+        });
+        assert!(receiver.await.unwrap());
+    }
+    let fetch_fence = async |byte| {
+        let request = FenceRequest {
+            nonce: [byte; 32],
+            ..REQUEST
+        };
+        let fence = serving.client.get_fence(&request, Duration::ZERO).await;
+        fence.unwrap().verify(&network.ledger.committees, &request)
+    };
+    let heights = join_all((0..100).map(fetch_fence)).await;
+    assert_eq!(heights, vec![Ok(network.get_height(SHARD_CHAIN)); 100]);
+}
+
 #[tokio::test]
 async fn a_wallet_that_lacks_a_key_change_verifies_the_fence() {
     let mut network = MockNetwork::start();
@@ -134,7 +197,7 @@ async fn verification_rejects_each_false_fence() {
     let mut repeated = fence.clone();
     repeated.block.votes[1] = repeated.block.votes[0];
     let replayed = signers.build_fence(&[2; 32], block_view, &header);
-    let other_chain = shardnote_protocol::chain::ChainId::Shard(OTHER_SHARD);
+    let other_chain = ChainId::Shard(OTHER_SHARD);
     let other_header = &network.ledger.chains[&other_chain].state.header;
     let mut other_shard = signers.build_fence(&REQUEST.nonce, 0, other_header);
     other_shard.block.proof = fence.block.proof.clone();

@@ -1,12 +1,14 @@
 //! Spend contexts and followed transactions, as a wallet that does not scan uses them.
 
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use futures::{Stream, StreamExt};
 use shardnote_api::{ApiError, FollowEvent};
 use shardnote_protocol::chain::ChainId;
 use shardnote_protocol::compact::Checkpoint;
 use shardnote_protocol::field::FieldElement;
+use shardnote_protocol::genesis::Timing;
 use shardnote_protocol::poseidon::Domain;
 use shardnote_protocol::settlement::{AcceptMask, Decision};
 use shardnote_protocol::spend_context::{
@@ -300,4 +302,21 @@ async fn a_damaged_tree_file_is_rebuilt() {
     std::fs::remove_file(&path).unwrap();
     let _gateway = network.start_gateway().await;
     wait_until(async || (std::fs::read(&path).ok()? == intact).then_some(())).await;
+}
+
+/// No chain makes a block, so no event can end the stream.
+#[tokio::test]
+async fn the_stream_of_a_pending_payment_ends_after_two_anchor_windows() {
+    let mut network = MockNetwork::start_with(2, 1, |parameters| {
+        parameters.timing = Timing::from_epoch_ms(10)
+    });
+    let gateway = network.start_gateway().await;
+    let request = FollowRequest {
+        transaction: network.generate_payments(SHARD, 1).remove(0),
+        old_counts: LeafCounts::default(),
+    };
+    let started_at = Instant::now();
+    let mut events = gateway.client.submit_and_follow(&request).await.unwrap();
+    assert!(read_progress(&mut events).await.is_none());
+    assert!(started_at.elapsed() >= Duration::from_millis(2400));
 }

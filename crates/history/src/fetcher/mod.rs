@@ -155,6 +155,11 @@ impl BlockFetcher {
         self.next_open_time.min(self.next_fallback_time)
     }
 
+    /// Replaces the number of sources in each fallback group, which grows when a zone is added.
+    pub fn set_group_sizes(&mut self, group_sizes: Vec<usize>) {
+        self.group_sizes = group_sizes;
+    }
+
     /// Records that the owner has the blocks up to `height`, from whichever source.
     pub fn set_height(&mut self, height: u64) {
         self.height = height;
