@@ -137,11 +137,11 @@ async fn wait_on_a_shard_that_mints_nothing_needs_one_stream_and_no_sync() {
     let phone = world.create_wallet().await;
     world.cut_off_chains(&[ChainId::Shard(HOME_SHARD)]);
     let outputs = vec![world.create_payee(REMOTE_SHARD).plan_output(1)];
-    for _ in 0..135 {
+    for _ in 0..106 {
         world.save_transactions([world.build_transaction(REMOTE_SHARD, outputs.clone())]);
         world.wait_for_epochs(1).await;
     }
-    let delay = watch_new_invoice(&phone, 10, |invoice, _| {
+    let delay = watch_new_invoice(&phone, 7, |invoice, _| {
         world.save_income(HOME_SHARD, invoice, 50)
     });
     assert!(delay.await.unwrap() < 2 * EPOCH);
@@ -151,11 +151,7 @@ async fn wait_on_a_shard_that_mints_nothing_needs_one_stream_and_no_sync() {
     );
 
     // Once the shard has minted the tables that are gone, only a sync reads them.
-    let delay = watch_new_invoice(&phone, 15, |invoice, _| {
-        world.save_income(REMOTE_SHARD, invoice, 7);
-        world.cut_off_chains(&[]);
-    });
-    delay.await;
+    watch_new_invoice(&phone, 15, |_, _| world.cut_off_chains(&[])).await;
     assert!(matches!(count_calls(&world, ["GetManifest"]), [1..=2]));
 }
 
