@@ -182,7 +182,8 @@ impl Backup {
     }
 
     /// Fills the empty `store` with the entries of `chain` at its restore point. A `history` receives all
-    /// blocks up to it; without one, the increments before the snapshot are not read.
+    /// blocks up to it. Without one, the increments before the snapshot are not read, and the result omits
+    /// skipped snapshots, which [`Self::list_damaged_files`] reports as optional files.
     pub fn restore_chain(
         &self,
         chain: ChainId,
@@ -209,6 +210,9 @@ impl Backup {
         // The spans of all chains since the genesis would not fit in memory.
         let index = history.as_ref().map_or(&self.spans, |_| &own_index);
         let mut state = self.load_start_state(chain, index, store, &mut damage)?;
+        if history.is_none() {
+            damage.clear();
+        }
         let (start_height, mut certificate) = (state.header.height, None);
         let first_height = history.as_ref().map_or(start_height, |_| 0);
         let spans = index.list_spans(chain, first_height, &mut damage);

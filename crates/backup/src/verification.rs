@@ -20,18 +20,21 @@ enum Check {
 }
 
 impl Backup {
-    /// Returns an error for each damaged or missing file. With `includes_abandoned`, it also reads the
-    /// increments and snapshots that are no part of the opened increment.
-    pub fn list_damaged_files(&self, includes_abandoned: bool) -> Vec<BackupError> {
-        let checks = self.list_increment_checks(includes_abandoned).par_bridge();
+    /// Returns an error for each damaged or missing file that a restore of the opened increment needs.
+    /// With `includes_optional`, it also reads the abandoned increments, the snapshots and their index. A
+    /// restore needs no snapshot, because it falls back to an older one or to the genesis.
+    pub fn list_damaged_files(&self, includes_optional: bool) -> Vec<BackupError> {
+        let checks = self.list_increment_checks(includes_optional).par_bridge();
         let mut damage: Vec<_> = checks
             .filter_map(|check| self.run_check(check).err())
             .collect();
+        if !includes_optional {
+            return damage;
+        }
         damage.extend(self.directory.read_snapshot_index().err());
         let chains = Vec::from_iter(self.manifest().chains.keys().copied());
         damage.par_extend(chains.into_par_iter().flat_map_iter(|chain| {
-            (self.list_damaged_snapshots(chain, includes_abandoned))
-                .unwrap_or_else(|error| vec![error])
+            (self.list_damaged_snapshots(chain)).unwrap_or_else(|error| vec![error])
         }));
         damage
     }
@@ -128,19 +131,13 @@ impl Backup {
         (spans.values()).try_for_each(|span| self.directory.read_segments(span).map(drop))
     }
 
-    fn list_damaged_snapshots(
-        &self,
-        chain: ChainId,
-        includes_abandoned: bool,
-    ) -> Result<Vec<BackupError>, BackupError> {
+    fn list_damaged_snapshots(&self, chain: ChainId) -> Result<Vec<BackupError>, BackupError> {
         let list_indexed_heights = || {
             let index = self.directory.read_snapshot_index();
             (index.ok().and_then(|mut index| index.remove(&chain))).unwrap_or_default()
         };
         let mut heights = BTreeSet::from_iter(self.directory.list_snapshot_heights(chain)?);
         heights.extend(list_indexed_heights());
-        let max_height = self.manifest().chains[&chain].restore_point.height;
-        heights.retain(|&height| includes_abandoned || height <= max_height);
         let find_damage = |height| {
             let result = Snapshot::open(&self.directory, chain, height);
             // A running backup removes a snapshot from the index before it deletes the file.

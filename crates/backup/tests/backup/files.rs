@@ -44,6 +44,29 @@ fn each_damaged_or_missing_file_is_a_problem() {
     assert!(test.list_problems().is_empty());
 }
 
+/// `backup verify --increment` reports the required files and the damage of an execution without history.
+#[test]
+fn only_a_required_file_fails_the_verification_of_one_increment() {
+    let test = create_backup();
+    let directory = test.get_directory();
+    let [older_path, newer_path] = [5, 7].map(|height| directory.get_snapshot_path(SHARD, height));
+    let index_path = directory.0.join("snapshots.index");
+    let cases = [(older_path, 7), (index_path, 7), (newer_path, 0)];
+    for (index, (path, expected_start_height)) in cases.into_iter().enumerate() {
+        flip_byte(&path, |size| size - 1);
+        assert_eq!(test.list_problems().len(), index + 1);
+        let backup = test.open_backup();
+        let restored = (backup.restore_chain(SHARD, &MemoryStore::default(), None)).unwrap();
+        assert_eq!(restored.start_height, expected_start_height);
+        assert_eq!(restored.state, test.ledger.chains[&SHARD].state);
+        let mut damage = backup.list_damaged_files(false);
+        damage.extend(restored.damage);
+        assert!(damage.is_empty(), "path={path:?} damage={damage:?}");
+    }
+    flip_byte(&directory.get_increment_path(0), |_| 100);
+    assert_eq!(test.open_backup().list_damaged_files(false).len(), 1);
+}
+
 #[test]
 fn an_increment_of_another_branch_is_a_problem() {
     let (test, mut other) = (create_backup(), TestBackup::new());
@@ -101,6 +124,35 @@ fn the_network_file_gets_each_key_change_with_the_endpoint_of_its_seat() {
         .unwrap();
     let result = backup.check_key_changes(SHARD, &old_network.key_changes);
     assert!(matches!(result, Err(BackupError::MissingKeyChange { .. })));
+}
+
+/// The recorder stores each key change of its network file, in effect or not, and never shortens the stored list.
+///
+/// Trigger: `backup` runs with a network file that has a key change, which is withdrawn before any node starts with it.
+/// Effect: The backup's `network.toml` keeps the change, so `restore` with that file refuses the seat's real key, and
+/// `backup verify` rejects the nodes' network file
+#[test]
+#[should_panic(expected = "the backup's network file has a withdrawn key change")]
+fn the_network_file_drops_a_withdrawn_key_change() {
+    let mut test = TestBackup::new();
+    let mut changed_network = test.ledger.network.clone();
+    changed_network.replace_key(SHARD, 0, [7; 32]);
+    let mut recorder = Recorder::open(
+        test.get_directory(),
+        create_network(&changed_network),
+        &changed_network.create_tracker(),
+        vec![Arc::new(LedgerSource::new(&test.ledger))],
+    )
+    .unwrap();
+    test.record_rounds(&mut recorder);
+    drop(recorder);
+    test.settle_payments(1);
+    test.record_ledger();
+    test.assert_all_restored();
+    assert!(
+        test.read_network().key_changes.is_empty(),
+        "the backup's network file has a withdrawn key change"
+    );
 }
 
 #[test]

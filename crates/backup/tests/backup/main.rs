@@ -514,7 +514,10 @@ fn a_restore_point_has_no_batch_whose_seal_the_backup_lacks() {
     assert_eq!(get_height(test.record_ledger()), sealed_height + 3);
 }
 
-/// Trigger: The root seals a payment more than 3 epochs late, and every disk is lost before the next increment.
+/// The recorder measures the seal's delay by its own clock, so it cannot tell a late seal from a lost one.
+///
+/// Trigger: Every disk is lost while the backup has a payment's block without its seal, and `backup` runs 3 epochs
+/// or more after that block: a `--follow` keeps running after the loss, a `--from` adds that block, or the seal was late.
 /// Effect: The restore refunds that settled payment, whose block `backup verify` lists as unsealed
 #[test]
 #[should_panic(expected = "the restore point has a settled payment without its seal")]
