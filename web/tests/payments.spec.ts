@@ -141,10 +141,10 @@ test("a payment is made once despite a double tap, a reload, a second tab or a c
     await member.startBrowser();
     await member.unlockWallet();
     await vendor.expectHeading("Paid");
+    await member.showHome();
+    await expect(member.history.first()).toHaveText(/−4.01Settled/);
     await member.page.goto(invoiceLink);
-    await member.expectAlert(
-      /You have already paid this request|Your payment of this request has not settled/,
-    );
+    await member.expectAlert("You have already paid this request.");
   });
 
   await member.expectBalance("92.97");
