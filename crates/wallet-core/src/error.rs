@@ -449,10 +449,17 @@ pub enum WalletError {
     )]
     InheritedIdInTransit,
     #[error(
-        "an earlier wallet, which has moved to this one, has paid these lines under this id, or had them in transit: {}; remove them, and repeat the payroll with the same id",
-        format_line_ranges(line_numbers)
+        "an earlier wallet, which has moved to this one, has paid these lines under this id, or had them in transit: {}; remove them, and repeat the payroll with the same id{}",
+        format_line_ranges(line_numbers),
+        match equal_line_numbers.is_empty() {
+            true => String::new(),
+            false => format!("; these lines equal a paid one but are unpaid, so keep them with another memo: {}", format_line_ranges(equal_line_numbers)),
+        }
     )]
-    InheritedWages { line_numbers: Vec<u64> },
+    InheritedWages {
+        line_numbers: Vec<u64>,
+        equal_line_numbers: Vec<u64>,
+    },
     #[error(
         "line {line_number}: an earlier wallet, which has moved to this one, may have paid this address; a payroll without an id could repeat its wages, so check that wallet's history, and pass a new id for a new pay period"
     )]
@@ -627,13 +634,15 @@ impl WalletError {
         }
     }
 
-    /// Tells whether the error can be due to income or a payment that the store lacks.
+    /// Tells whether the error can be due to income or a transaction that the store lacks.
     pub(crate) fn needs_sync(&self) -> bool {
         matches!(
             self,
             Self::InsufficientPrivateFunds { .. }
                 | Self::InsufficientClearFunds { .. }
                 | Self::RequestExpired { .. }
+                | Self::InheritedIdInTransit
+                | Self::MoveIncomplete
         )
     }
 

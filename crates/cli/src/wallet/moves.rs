@@ -199,13 +199,13 @@ fn build_move_report(successor: &Wallet, directory: &Path, report: &MoveReport) 
     }
     for id in &report.unfinished_payrolls {
         text += &format!(
-            "\nPayroll \"{id}\" was unfinished at the move. Repeat it in the new wallet with the same --id, which names the rows that the old wallet has paid, and pays the rest once you have removed those.\n"
+            "\nPayroll \"{id}\" was unfinished at the move. Repeat it in the new wallet with the same --id, which names the rows that the old wallet has paid, and pays the rest once you have removed those. If it refuses the whole id, because an amendment or another payment may have replaced a wage, remove what the `history` of either wallet shows as paid, and use a new --id.\n"
         );
     }
     text += &describe_unpaid_wages(&report.unpaid_wages, true);
     for RepaidWage { wage, new_id } in &report.repaid_wages {
         text += &format!(
-            "Refunded: {} to {} of \"{}\"; the new wallet has paid that amount there under \"{new_id}\"\n",
+            "Refunded: {} to {} of \"{}\"; a later payment has paid that amount there under \"{new_id}\"\n",
             wage.amount, wage.to, wage.id
         );
     }

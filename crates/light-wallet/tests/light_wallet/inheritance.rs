@@ -131,8 +131,7 @@ async fn move_ends_while_a_payment_is_in_transit_and_a_later_one_decides_its_id(
         world.wait_for_epochs(6).await;
         assert!(continue_move(&old, &new).await.ids_in_transit.is_empty());
         assert_eq!(old.read_status("rent").await, outcome, "{kind:?} {chain}");
-        for copy in [&restore_device(&new).await, &copy] {
-            copy.sync().await.unwrap();
+        for copy in [&copy, &restore_device(&new).await] {
             assert_eq!(try_payment(copy, "rent", &member).await, expected_result);
         }
     }
@@ -367,7 +366,7 @@ async fn successor_pays_only_the_rest_of_an_unfinished_payroll() {
         for expected_due_count in [1, 0] {
             let refusal = run_payroll(&new, &wages).await.unwrap_err();
             assert!(
-                matches!(&refusal, WalletError::InheritedWages { line_numbers } if line_numbers == &[1]),
+                matches!(&refusal, WalletError::InheritedWages { line_numbers, .. } if line_numbers == &[1]),
                 "{refusal}"
             );
             assert_eq!(
@@ -495,4 +494,114 @@ async fn wallets_of_a_move_without_a_fee_pay_an_id_once() {
     world.pay_request(&request, 100).await;
     let result = try_payment(&old, "rent", &member).await;
     assert_ne!(result, "settled", "both wallets have paid the id");
+}
+
+#[tokio::test(start_paused = true)]
+async fn successor_names_no_unsent_wage_of_a_paid_address() {
+    let (world, options) = (World::start().await, PaymentOptions::default());
+    let old = world.create_funded_wallet(1000).await;
+    // All 20 wages have one address, and the last equals the first.
+    let mut wages = build_wages(&world, 20);
+    wages[19].amount = wages[0].amount;
+    let plan = old
+        .plan_payroll("january".parse().ok(), wages.clone(), &options)
+        .await
+        .unwrap();
+    let wait_until_stored = async {
+        while old.list_payment_parts(&plan.id).await.unwrap().is_empty() {
+            tokio::time::sleep(EPOCH / 100).await;
+        }
+    };
+    tokio::select! {
+        _ = old.run_payroll(&plan, &options) => panic!("the run was not killed"),
+        () = wait_until_stored => {}
+    }
+    let id = plan.id.clone();
+    drop(plan);
+    let new = move_wallet(&old, WalletKind::Light).await;
+    let mut paid_amounts = Vec::from_iter(
+        old.list_payment_parts(&id)
+            .await
+            .unwrap()
+            .iter()
+            .map(|part| part.amount),
+    );
+    let refusal = new.plan_payroll(Some(id), wages.clone(), &options).await;
+    let Err(WalletError::InheritedWages {
+        line_numbers,
+        equal_line_numbers,
+    }) = refusal
+    else {
+        panic!("the successor accepts the paid wages");
+    };
+    let mut named_amounts = Vec::from_iter(
+        line_numbers
+            .iter()
+            .map(|&number| wages[number as usize - 1].amount),
+    );
+    paid_amounts.sort_unstable();
+    named_amounts.sort_unstable();
+    assert_eq!((named_amounts.len(), &named_amounts), (15, &paid_amounts));
+    let equal_paid_count = paid_amounts
+        .iter()
+        .filter(|&&amount| amount == wages[0].amount)
+        .count();
+    assert_eq!(equal_line_numbers.len(), usize::from(equal_paid_count == 1));
+}
+
+#[tokio::test(start_paused = true)]
+async fn successor_refuses_a_payroll_whose_wage_may_be_replaced() {
+    for is_amended in [false, true] {
+        let (world, options) = (World::start().await, build_options(WaitTarget::Settled));
+        let old = world.create_funded_wallet_of(WalletKind::Scan, 100).await;
+        let wages = build_wages(&world, 2);
+        let run_payroll = async |device: &Device, wages: &[Wage], options: &PaymentOptions| {
+            let plan = device
+                .plan_payroll("january".parse().ok(), wages.to_vec(), options)
+                .await?;
+            device.run_payroll(&plan, options).await
+        };
+        world.start_refunds(REMOTE_SHARD).await;
+        run_payroll(&old, &wages, &options).await.unwrap();
+        if is_amended {
+            let mut corrected = wages.clone();
+            corrected[0].payee = world.create_payee(HOME_SHARD);
+            let options = PaymentOptions {
+                amends_revision: Some(1),
+                ..options.clone()
+            };
+            run_payroll(&old, &corrected, &options).await.unwrap();
+        }
+        world.cut_off_chains(&[]);
+        world.wait_for_epochs(6).await;
+        if !is_amended {
+            old.pay_member("bonus", REMOTE_SHARD, wages[0].amount).await;
+        }
+        let new = move_wallet(&old, WalletKind::Scan).await;
+        assert_eq!(continue_move(&old, &new).await.unpaid_wages.len(), 1);
+        let refusal = run_payroll(&new, &wages, &options).await.unwrap_err();
+        assert!(matches!(refusal, WalletError::InheritedId), "{refusal}");
+    }
+}
+
+/// Release 0.4.0 skips the records of undecided ids, and no later sync reads those blocks again. The test
+/// deletes their rows to get the state of such a device.
+///
+/// Trigger: A wallet moves with a payment in transit, and a device of the new wallet syncs with release 0.4.0 before its upgrade.
+/// Effect: That device pays the id again. A restore on this release refuses it.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the device has paid the id again")]
+async fn device_that_an_earlier_release_has_synced_refuses_an_id_in_transit() {
+    let world = World::start().await;
+    let old = world.create_funded_wallet_of(WalletKind::Scan, 100).await;
+    world.cut_off_chains(&[ChainId::Shard(REMOTE_SHARD)]);
+    old.submit_and_exit("rent", REMOTE_SHARD, 10).await;
+    let device = restore_device(&move_wallet(&old, WalletKind::Scan).await).await;
+    let member = world.create_payee(HOME_SHARD);
+    assert_eq!(try_payment(&device, "rent", &member).await, "inherited_id");
+    let deletion =
+        (device.context).write_store(|store| store.sql.run_script("DELETE FROM undecided_ids"));
+    deletion.await.unwrap();
+    let result = try_payment(&device, "rent", &member).await;
+    assert_ne!(result, "settled", "the device has paid the id again");
 }

@@ -329,3 +329,27 @@ async fn second_equal_refund_needs_a_key_or_a_confirmation() {
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn refund_without_a_key_repeats_an_undelivered_one_that_has_a_key() {
+    let world = World::start().await;
+    let shop = create_shop(&world, WalletKind::Scan, HOME_SHARD).await;
+    let customer = create_shop(&world, WalletKind::Scan, REMOTE_SHARD).await;
+    let receipt = buy_item(&customer, &shop).await;
+    let keyed_terms = RefundTerms {
+        key: "shoes".parse().ok(),
+        memo: "Shoes".parse().ok(),
+        ..build_terms(receipt, 3)
+    };
+    world.start_refunds(REMOTE_SHARD).await;
+    assert_eq!(
+        pay_refund(&shop, keyed_terms.clone()).await,
+        Ok(PaymentStatus::Refunded)
+    );
+    world.cut_off_chains(&[]);
+    world.wait_for_epochs(5).await;
+    for terms in [build_terms(receipt, 3), keyed_terms] {
+        assert_eq!(pay_refund(&shop, terms).await, Ok(PaymentStatus::Settled));
+        assert_eq!(fetch_returned(&shop, receipt).await, 3);
+    }
+}

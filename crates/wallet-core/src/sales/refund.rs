@@ -14,6 +14,7 @@ use crate::{
     plan::PaymentIdOrigin,
     receipt::{ReceiptNumber, RefundKey},
     spend::{Transfer, TransferAmount},
+    status::PaymentStatus,
     store::Store,
 };
 
@@ -64,6 +65,29 @@ fn select_refund_id(
         .expect("the keys outnumber the refunds")
 }
 
+/// Returns the oldest refund of `amount` to `payee`, or else to the return address, that has come back and
+/// is still due. Its caller will repeat it, so a refund without a key must take its id.
+fn find_undelivered_refund(
+    store: &Store,
+    sale: &Payment,
+    amount: u64,
+    payee: Option<&PaymentUri>,
+) -> Result<Option<Payment>> {
+    let return_request = store.read_return_request(sale)?;
+    let address = payee
+        .or(return_request.as_ref())
+        .map(|request| &request.address);
+    for refund in store.list_sale_refunds(sale.receipt().expect("a sale is settled and private"))? {
+        if (refund.status, refund.amount, refund.address())
+            == (PaymentStatus::Refunded, amount, address)
+            && store.read_intent_state(&refund.id, 0)?.is_due()
+        {
+            return Ok(Some(refund));
+        }
+    }
+    Ok(None)
+}
+
 pub(super) fn plan_refund(store: &Store, terms: RefundTerms, defers_check: bool) -> Result<Refund> {
     let sale = terms.sale.find_sale(store)?;
     let receipt = sale.receipt().expect("a sale is settled and private");
@@ -73,7 +97,13 @@ pub(super) fn plan_refund(store: &Store, terms: RefundTerms, defers_check: bool)
     }
     let mut equal_refunds = store.list_sale_refunds(receipt)?;
     equal_refunds.retain(|refund| refund.status.is_live() && refund.amount == amount);
+    let undelivered =
+        match terms.key.is_none() && equal_refunds.len() <= terms.confirmed_equal_count {
+            true => find_undelivered_refund(store, &sale, amount, terms.payee.as_ref())?,
+            false => None,
+        };
     let (id, id_origin) = match &terms.key {
+        None if let Some(refund) = &undelivered => (refund.id.clone(), PaymentIdOrigin::Generated),
         Some(key) => (
             receipt.derive_refund_id(&RefundKey::Chosen(key)),
             PaymentIdOrigin::Chosen,
@@ -106,7 +136,7 @@ pub(super) fn plan_refund(store: &Store, terms: RefundTerms, defers_check: bool)
         id_origin,
         payee,
         amount: TransferAmount::Exact(amount),
-        memo: terms.memo.unwrap_or_else(default_memo),
+        memo: (terms.memo.or(undelivered.map(|refund| refund.memo))).unwrap_or_else(default_memo),
     };
     Ok(Refund {
         receipt,

@@ -99,20 +99,30 @@ pub(crate) async fn prepare_transfer(
             result => result?,
         }
     }
-    let stored_request = request.clone();
-    payer
-        .context
-        .write_store(move |store| {
+    let has_fixed_amount = is_amount_fixed || payee.amount.is_some();
+    let check_history = || {
+        let (request, output, id) = (request.clone(), output.clone(), id.clone());
+        payer.context.write_store(move |store| {
             check_invoice(store, &output, &id)?;
             if store.read_intent_state(&id, 0)?.is_due() {
                 store.check_payable_id(&id, id_origin)?;
-                if is_amount_fixed || payee.amount.is_some() {
+                if has_fixed_amount {
                     store.update_intent(&id, |intent| intent.whole_balance = None)?;
                 }
             }
-            check_parts(store, stored_request)
+            check_parts(store, request)
         })
-        .await?;
+    };
+    match check_history().await {
+        // Another copy's record can have ended the refusal.
+        Err(error) if error.needs_sync() => {
+            payer
+                .await_backend(payer.backend.sync_before_spend(), options)
+                .await?;
+            check_history().await?;
+        }
+        result => result?,
+    }
     Ok((request, Amount(amount)))
 }
 

@@ -3,7 +3,7 @@
 //! Locks of two wallets never conflict, so the successor refuses these itself. It saves their digests in
 //! the memos of its own transactions, from which a restore reads them.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use shardnote_protocol::{
     address::Address,
@@ -17,7 +17,7 @@ use shardnote_protocol::{
 };
 
 use super::{
-    MoveState, Predecessor, Store, predecessors::PredecessorTag, sql::Blob,
+    Attempt, MoveState, Predecessor, Store, predecessors::PredecessorTag, sql::Blob,
     undecided_ids::UndecidedId,
 };
 use crate::{
@@ -29,6 +29,7 @@ use crate::{
         has_terms_marker,
     },
     plan::Operation,
+    revision::compute_wage_digest,
     status::{Direction, PaymentKind, PaymentStatus},
 };
 
@@ -69,9 +70,10 @@ fn compute_id_digest(id: &PaymentId) -> IdDigest {
     *digest.0.first_chunk().expect("a digest has 32 bytes")
 }
 
-/// Stands for the wages of the unfinished payroll `id` to `address`, or for that id without one.
-fn compute_payroll_digest(id: &PaymentId, address: Option<&Address>) -> IdDigest {
-    let digest = Digest::from_value("shardnote 5 inherited payroll", &(id, address));
+/// Stands for the unfinished payroll `id`, or for one of its paid wages: its digest, and how many equal
+/// ones precede it.
+fn compute_payroll_digest(id: &PaymentId, wage: Option<(Digest, u64)>) -> IdDigest {
+    let digest = Digest::from_value("shardnote 5 inherited payroll", &(id, wage));
     *digest.0.first_chunk().expect("a digest has 32 bytes")
 }
 
@@ -118,8 +120,35 @@ impl Store<'_> {
             let keys = TillSecret::derive(&account.viewing_key, till.index).derive_local_keys();
             (till.owner.to_bytes(), keys.viewing_key().diversifier_key)
         }));
-        let (mut undecided_digests, continuable_ids) =
-            (BTreeSet::new(), self.list_continuable_payrolls()?);
+        let (mut undecided_digests, open_ids) = (BTreeSet::new(), self.list_open_payrolls()?);
+        for id in &open_ids {
+            let mut history = self.read_payroll_history(id)?;
+            if !self.can_successor_continue(&history)? {
+                digests.insert(compute_id_digest(id));
+                continue;
+            }
+            let is_settled = |wage: &Attempt| {
+                wage.compute_state() == IntentState::Attempted(PaymentStatus::Settled)
+            };
+            // Of equal wages, the settled ones have the lowest indexes, which never change.
+            history.wages.sort_by_key(|wage| !is_settled(wage));
+            let mut counts = HashMap::<Digest, u64>::new();
+            for wage in history.wages.iter().filter(|wage| wage.is_paid()) {
+                let Some(digest) = wage.compute_digest() else {
+                    continue;
+                };
+                let count = counts.entry(digest).or_default();
+                let set = if is_settled(wage) {
+                    &mut digests
+                } else {
+                    &mut undecided_digests
+                };
+                set.extend(
+                    [None, Some((digest, *count))].map(|wage| compute_payroll_digest(id, wage)),
+                );
+                *count += 1;
+            }
+        }
         for payment in self.list_payments()? {
             if payment.direction == Direction::Incoming {
                 if let Some(address) = payment.address() {
@@ -142,11 +171,7 @@ impl Store<'_> {
                 _ => &mut undecided_digests,
             };
             set.extend(payment.address().map(compute_invoice_digest));
-            if continuable_ids.contains(&payment.id) {
-                set.extend(
-                    [None, payment.address()]
-                        .map(|address| compute_payroll_digest(&payment.id, address)),
-                );
+            if open_ids.contains(&payment.id) {
                 continue;
             }
             set.insert(compute_id_digest(
@@ -292,30 +317,39 @@ impl Store<'_> {
         self.check_inheritance_complete()
     }
 
-    /// Fails with the lines of those `rows` whose address a predecessor's unfinished payroll `id` has paid,
-    /// or may still.
+    /// Fails with the lines of those `rows` that a predecessor's unfinished payroll `id` has paid, or may still.
     pub(crate) fn check_wages_not_inherited<'a>(
         &self,
         id: &PaymentId,
         rows: impl Iterator<Item = &'a (u64, PlannedOutput)>,
     ) -> Result<()> {
-        let is_refused = |address| {
-            let digest = compute_payroll_digest(id, address);
+        let is_refused = |wage| {
+            let digest = compute_payroll_digest(id, wage);
             Ok::<_, WalletError>(self.is_inherited(digest)? || self.is_undecided(digest)?)
         };
         if !is_refused(None)? {
             return Ok(());
         }
-        let mut line_numbers = Vec::new();
+        let (mut line_numbers, mut equal_line_numbers) = (Vec::new(), Vec::new());
+        let mut counts = HashMap::<Digest, u64>::new();
         for (line_number, output) in rows {
-            if is_refused(Some(&output.address))? {
+            let digest = compute_wage_digest(&output.address, output.value, &output.memo);
+            let count = counts.entry(digest).or_default();
+            if is_refused(Some((digest, *count)))? {
                 line_numbers.push(*line_number);
+                *count += 1;
+            } else if *count > 0 {
+                equal_line_numbers.push(*line_number);
             }
         }
+        equal_line_numbers.sort_unstable();
         line_numbers.sort_unstable();
         match line_numbers.is_empty() {
             true => Ok(()),
-            false => Err(WalletError::InheritedWages { line_numbers }),
+            false => Err(WalletError::InheritedWages {
+                line_numbers,
+                equal_line_numbers,
+            }),
         }
     }
 
