@@ -45,7 +45,7 @@ pub struct FleetCommand {
     )]
     state_directory: PathBuf,
     /// The PEM file on each host of the gateways' private certificate authority, if they have one
-    #[arg(long, value_name = "FILE")]
+    #[arg(long, value_name = "FILE", env = "SHARDNOTE_CA_CERTIFICATE")]
     ca_certificate: Option<PathBuf>,
     /// The program in the systemd units
     #[arg(long, value_name = "FILE", default_value = "/usr/local/bin/shardnote")]

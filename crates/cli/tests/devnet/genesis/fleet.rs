@@ -6,7 +6,7 @@ use serde_json::{Value, json};
 use shardnote_command::files::read_toml;
 use shardnote_gateway::GatewayConfig;
 
-use crate::support::{assert_error, run_command};
+use crate::support::{assert_error, build_command, run_command};
 
 fn read_json(path: &Path) -> Value {
     serde_json::from_slice(&fs::read(path).unwrap()).unwrap()
@@ -77,6 +77,13 @@ pub fn check_generated_files(directory: &Path) {
     let strategies = (workloads["items"].as_array().unwrap().iter())
         .filter_map(|item| item["spec"]["updateStrategy"]["type"].as_str());
     assert_eq!(Vec::from_iter(strategies), ["OnDelete"; 32]);
+
+    let mut with_authority = build_command(directory, &format!("{command} private"));
+    with_authority.env("SHARDNOTE_CA_CERTIFICATE", "/etc/authority.pem");
+    assert!(with_authority.output().unwrap().status.success());
+    let unit_path = format!("private/hosts/host-0.example/shardnote-{name}.service");
+    let unit = fs::read_to_string(directory.join(unit_path)).unwrap();
+    assert!(unit.contains("/etc/authority.pem"), "{unit}");
 
     for (options, expected) in [
         ("fleet", "is not empty"),
