@@ -52,7 +52,8 @@ fn take_word<T>(words: &mut Vec<String>, parse: impl Fn(&str) -> Option<T>) -> O
 }
 
 impl Period {
-    /// Returns `None` if `id` names no month. A number names one only beside a year.
+    /// Returns `None` if `id` names no month. A number names one if it follows a year, or else if it is the
+    /// only one up to 12 in an id with a year.
     pub fn from_id(id: &PaymentId) -> Option<Self> {
         Self::from_text(&id.to_string())
     }
@@ -66,10 +67,20 @@ impl Period {
             Some((Some(parse_year(year)?), parse_month(month)?))
         };
         let (year, month) = take_word(&mut words, parse_both).or_else(|| {
+            let year_index = words.iter().position(|word| parse_year(word).is_some());
             let year = take_word(&mut words, parse_year);
-            let month = take_word(&mut words, parse_month_name)
-                .or_else(|| year.and_then(|_| take_word(&mut words, parse_month)))?;
-            Some((year, month))
+            if let Some(month) = take_word(&mut words, parse_month_name) {
+                return Some((year, month));
+            }
+            let is_month =
+                |index: &usize| (words.get(*index)).is_some_and(|word| parse_month(word).is_some());
+            let month_index = match Vec::from_iter((0..words.len()).filter(is_month))[..] {
+                _ if is_month(&year_index?) => year_index?,
+                [index] => index,
+                // Either number of `05.01.2027` can be the day.
+                _ => return None,
+            };
+            Some((year, parse_month(&words.remove(month_index))?))
         })?;
         Some(Self {
             year,
@@ -115,6 +126,8 @@ mod tests {
             ("2027-01", "2028-02", (false, false)),
             ("2027-01-31", "2027-02-01", (false, false)),
             ("2027-01-08", "2027-01-15", (false, false)),
+            ("run1-2027-01", "run2-2027-01", (false, false)),
+            ("28.01.2027", "28.02.2027", (true, false)),
             ("2027-01", "2027-01-2", (false, true)),
             ("2027-01", "jan-2027", (false, true)),
             ("january", "january-again", (false, true)),
@@ -124,7 +137,7 @@ mod tests {
             let actual = (period.follows(&earlier), period.extends(&earlier));
             assert_eq!(actual, expected, "{earlier_id} {id}");
         }
-        for id in ["week-2", "2027", "2027-13", "工资"] {
+        for id in ["week-2", "2027", "2027-13", "工资", "06.01.2027"] {
             assert_eq!(Period::from_text(id), None, "{id}");
         }
     }

@@ -1,6 +1,9 @@
 //! Finds the newest wages of an employee or of an address among all payrolls.
 
-use std::collections::HashMap;
+use std::{
+    cell::RefCell,
+    collections::{HashMap, HashSet},
+};
 
 use shardnote_protocol::address::Address;
 
@@ -28,6 +31,9 @@ pub(super) struct WageIndex<'a> {
     by_employee: HashMap<IndexKey<'a>, NewestWages<'a>>,
     /// The wages of each address with the indexes of their payrolls, oldest first.
     by_address: HashMap<&'a Address, Vec<(usize, &'a EarlierWage)>>,
+    payrolls: &'a [EarlierPayroll],
+    /// Caches [`Self::has_same_staff`].
+    is_same_staff: RefCell<HashMap<[usize; 2], bool>>,
 }
 
 fn list_index_keys(key: &EmployeeKey) -> Vec<IndexKey<'_>> {
@@ -77,7 +83,19 @@ impl<'a> WageIndex<'a> {
         Self {
             by_employee,
             by_address,
+            payrolls,
+            is_same_staff: RefCell::default(),
         }
+    }
+
+    /// Tells whether two payrolls share at least half of the addresses of the smaller one.
+    fn has_same_staff(&self, payroll_indexes: [usize; 2]) -> bool {
+        *(self.is_same_staff.borrow_mut().entry(payroll_indexes)).or_insert_with(|| {
+            let [left, right] = payroll_indexes.map(|index| {
+                HashSet::<_>::from_iter(self.payrolls[index].wages.iter().map(|wage| &wage.address))
+            });
+            2 * left.intersection(&right).count() >= left.len().min(right.len())
+        })
     }
 
     /// The numbers identify an employee if both wages have one, and otherwise the names do.
@@ -91,7 +109,8 @@ impl<'a> WageIndex<'a> {
             // Two departments, or two rows of one file, can give one number to different persons.
             (Some(exact), Some(other))
                 if exact.payroll_index == other.payroll_index
-                    || has_unrelated_name(key, &other.newest.key) =>
+                    || has_unrelated_name(key, &other.newest.key)
+                        && !self.has_same_staff([exact.payroll_index, other.payroll_index]) =>
             {
                 Some(exact)
             }

@@ -299,6 +299,17 @@ async fn former_address_is_a_changed_address() {
 }
 
 #[tokio::test]
+async fn former_address_is_changed_also_under_a_former_name() {
+    let (_harness, employer, staff) = pay_january().await;
+    let february = JANUARY.replace("Bo/b", "Bao/z");
+    staff.pay(&employer, "2027-02", &february).await;
+    assert_eq!(
+        staff.review(&employer, "2027-03", JANUARY).await,
+        "address:2"
+    );
+}
+
+#[tokio::test]
 async fn bonus_is_not_the_payroll_to_compare_with() {
     let (_harness, employer, staff) = pay_january().await;
     staff
