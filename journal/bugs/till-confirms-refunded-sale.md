@@ -7,6 +7,8 @@
   compares every output of its shard with one stored key for each sale. A till that reads by tags looks the key up when it confirms, from
   the hour of the sale. The tag of the return address was rejected, because a refund with `--to` lacks it. A third output to the till would
   have given the refund the public shape of a payroll, and a separate transaction a second fee.
+- A tester of the fix found that a refund had no notice if 0.4.0 had made an earlier one. The shop now checks for the tag itself. A till that
+  scans also misses a notice that it has read with 0.4.0, so tills must be upgraded before their shop.
 - Test: `no_till_confirms_a_sale_that_its_shop_has_refunded`.
 - Cost: a scanning till recovers the lookup key of each output of its own shard. A confirmation in a till that reads by tags takes two
   syncs, and shows the gateways the hour of the sale. A refund that 0.4.0 made has no notice, and one that the ledger could not deliver

@@ -1,6 +1,6 @@
 //! Rule TILL-6: a till finds its sales by their tags, and its shop by scanning.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use shardnote_light_wallet::ReadMethod;
 use shardnote_protocol::{
@@ -15,7 +15,7 @@ use shardnote_wallet_core::{
     Outcome, PaymentOptions, RefundTerms, RequestTerms, SaleSelector, SalesScope, setup::KeySource,
 };
 
-use crate::{harness::*, refunds};
+use crate::{harness::*, ledger::list_effects, refunds};
 
 const PRICE: u64 = 5;
 const HOUR_MS: u64 = 3_600_000;
@@ -285,6 +285,15 @@ async fn no_till_confirms_a_sale_that_its_shop_has_refunded() {
         world.cut_off_chains(&[]);
         world.wait_for_epochs(4).await;
     }
+    let ledger = world.lock_ledger();
+    let effects = (ledger.get_blocks(ChainId::Shard(HOME_SHARD)).iter()).flat_map(list_effects);
+    let outputs = effects.flat_map(|effects| &effects.outputs);
+    let keys = Vec::from_iter(outputs.filter_map(|output| output.compact.recover_lookup_key()));
+    assert_eq!(
+        BTreeSet::from_iter(&keys).len(),
+        keys.len(),
+        "a tag links two outputs"
+    );
 }
 
 /// Rule TILL-4.

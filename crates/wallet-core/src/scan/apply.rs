@@ -142,6 +142,7 @@ impl BlockApplier<'_> {
                 let payments = derive_own_payments(account, effects);
                 (self.store).record_own_transaction(effects, self.header.height)?;
                 record_spent_locks(self.store, effects, &payments[0].0)?;
+                self.store.record_own_notice(effects, &payments[0].0)?;
                 for (payment, sent) in payments {
                     if let Some((commitment, _)) = &payment.output {
                         change_commitments.remove(commitment);

@@ -28,8 +28,8 @@ fn derive_notice_key(secret: &TillSecret, receipt: ReceiptNumber) -> TagKey {
 }
 
 impl Store<'_> {
-    /// Returns the tag of the change, if the payment `id` is the first refund of a till's sale. A second
-    /// use of the key would link two refunds.
+    /// Returns the tag of the change, if the payment `id` refunds a till's sale, unless a saved refund has
+    /// that tag. A second use would link the two.
     pub(crate) fn select_refund_notice(
         &self,
         id: &PaymentId,
@@ -40,9 +40,7 @@ impl Store<'_> {
         };
         let sale = self.find_sale(receipt)?;
         let till = sale.map(|sale| self.find_till_of_sale(&sale)).transpose()?;
-        let is_first =
-            (self.list_sale_refunds(receipt)?.iter()).all(|refund| refund.height.is_none());
-        let Some(till) = till.flatten().filter(|_| is_first) else {
+        let Some(till) = till.flatten() else {
             return Ok(None);
         };
         let day = match till.tag_scheme() {
@@ -53,11 +51,17 @@ impl Store<'_> {
             &TillSecret::derive(&self.account.viewing_key, till.index),
             receipt,
         );
-        Ok(Some(tag_key.derive_signing_key(
-            self.account.genesis.id(),
-            day,
-            0,
-        )))
+        let signing_key = tag_key.derive_signing_key(self.account.genesis.id(), day, 0);
+        let is_used = self.has_own_lookup_key(&signing_key.compute_lookup_key())?;
+        Ok((!is_used).then_some(signing_key))
+    }
+
+    /// Records the tags of the wallet's saved transaction `effects`, if its `payment` is a refund.
+    pub(crate) fn record_own_notice(&self, effects: &Effects, payment: &Payment) -> Result<()> {
+        let outputs = effects.outputs.iter();
+        (outputs.filter(|_| ReceiptNumber::from_refund_id(&payment.id).is_some()))
+            .filter_map(|output| output.compact.recover_lookup_key())
+            .try_for_each(|key| self.insert_own_lookup_key(&key))
     }
 
     /// Makes a till that scans look for the notice of `payment`, if that is a sale.

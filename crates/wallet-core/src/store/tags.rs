@@ -43,6 +43,11 @@ impl Store<'_> {
         )
     }
 
+    pub(super) fn has_own_lookup_key(&self, lookup_key: &LookupKey) -> Result<bool> {
+        let sql = "SELECT 1 FROM ledger_tags WHERE tag = ?1";
+        self.sql.has_row(sql, &[&Blob(lookup_key)])
+    }
+
     /// Rules TAG-2 and TAG-3: gives each output with a tag key the first counter that no saved
     /// output of this wallet has used. No other reservation may hold one of the keys.
     pub fn assign_tags(&self, outputs: &mut [PlannedOutput], anchor: &Header) -> Result<()> {
@@ -65,11 +70,7 @@ impl Store<'_> {
                 let signing_key =
                     tag_key.derive_signing_key(self.account.genesis.id(), day, *counter);
                 *counter += 1;
-                let lookup_key = Blob(signing_key.compute_lookup_key());
-                if !self
-                    .sql
-                    .has_row("SELECT 1 FROM ledger_tags WHERE tag = ?1", &[&lookup_key])?
-                {
+                if !self.has_own_lookup_key(&signing_key.compute_lookup_key())? {
                     break Some(signing_key);
                 }
             };
