@@ -10,6 +10,7 @@ use shardnote_light_wallet::{
 };
 use shardnote_protocol::{
     amount::Amount,
+    chain::ChainId,
     keys::{Mnemonic, WalletKind, WalletProfile},
 };
 use shardnote_wallet::MemoryStorage;
@@ -19,7 +20,9 @@ use shardnote_wallet_core::{
 
 use crate::{
     harness::*,
+    ledger::list_effects,
     moves::{continue_move, start_move},
+    observer::{Behavior, observe_process},
 };
 
 const BALANCE: u64 = 100_000;
@@ -456,5 +459,62 @@ async fn chosen_id_takes_an_internal_form_only_to_name_a_payment() {
             .choose_payment_id("claims:rent".parse().unwrap(), None)
             .await)
             .is_ok()
+    );
+}
+
+/// Rule PRIV-3.
+///
+/// Trigger: A member redeems a claim code.
+/// Effect: Its gateway sees whether the member is on the issuer's shard, and that its client is the payee.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the submission shows the destination")]
+async fn redemption_looks_the_same_for_every_destination() {
+    let (world, issuer) = start_issuer(2).await;
+    let members = [
+        world.create_wallet().await,
+        create_remote_member(&world, WalletKind::Light).await,
+    ];
+    let mut event_counts = Vec::new();
+    for (member, number) in members.iter().zip(0..) {
+        let code = fetch_code(&issuer, number).await;
+        let redeem = async |process: &Device| _ = redeem_code(process, &code).await.unwrap();
+        let trace = observe_process(member, Behavior::Honest, redeem).await;
+        let events = trace.events.iter();
+        event_counts.push(
+            (events.filter(|event| trace.calls[event.0].method == "SubmitAndFollow")).count(),
+        );
+    }
+    assert_eq!(
+        event_counts[0], event_counts[1],
+        "the submission shows the destination"
+    );
+}
+
+/// A disclosure holds the address that was paid.
+///
+/// Trigger: An issuer discloses the payment that has funded a claim code.
+/// Effect: The holder of the disclosure sees whether and when that code is redeemed.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "an address holds a part of a later nullifier")]
+async fn address_of_a_code_does_not_show_its_redemption() {
+    let (world, issuer) = start_issuer(1).await;
+    let member = world.create_wallet().await;
+    redeem_code(&member, &fetch_code(&issuer, 0).await)
+        .await
+        .unwrap();
+    let payments = issuer.list_payments().await.unwrap();
+    let ledger = world.lock_ledger();
+    let effects = (ledger.get_blocks(ChainId::Shard(HOME_SHARD)).iter()).flat_map(list_effects);
+    let nullifiers = Vec::from_iter(
+        effects
+            .flat_map(|effects| &effects.nullifiers)
+            .flat_map(|nullifier| nullifier.0.to_bytes()),
+    );
+    drop(ledger);
+    let addresses = payments.iter().filter_map(|payment| payment.address());
+    let mut parts = addresses.flat_map(|address| address.diversifier.0.windows(8));
+    assert!(
+        !parts.any(|part| nullifiers.windows(8).any(|bytes| bytes == part)),
+        "an address holds a part of a later nullifier"
     );
 }

@@ -3,7 +3,11 @@
 use std::collections::BTreeSet;
 
 use shardnote_light_wallet::ReadMethod;
-use shardnote_protocol::request::RequestKind::{Invoice, Standing};
+use shardnote_protocol::request::{
+    PaymentUri,
+    RequestKind::{Invoice, Standing},
+};
+use shardnote_wallet_core::RequestTerms;
 
 use crate::harness::{HOME_SHARD, World};
 
@@ -106,4 +110,41 @@ async fn short_invoices_use_both_intervals_before_they_repeat_a_tag_key() {
     }
     world.pay_request(&invoices[63], 7).await;
     phone.verify_restore(7).await;
+}
+
+/// Rule LIGHT-5.
+///
+/// Trigger: A member creates a light wallet.
+/// Effect: Its first request shows its IP address to a random operator, besides its entry gateway.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "two operators got a connection")]
+async fn new_wallet_connects_only_to_its_entry_gateway() {
+    let world = World::start().await;
+    for _ in 0..20 {
+        world.take_calls();
+        world.create_wallet().await.issue_request(Invoice).await;
+        let operators =
+            BTreeSet::from_iter(world.take_calls().iter().map(|call| call.operator_index));
+        assert_eq!(operators.len(), 1, "two operators got a connection");
+    }
+}
+
+/// Trigger: A restored light wallet repeats `request --standing` with an id that has been paid.
+/// Effect: It prints another address, for which the employer's `confirm-payments` finds no payment.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the id has another request")]
+async fn restored_wallet_repeats_a_paid_standing_request() {
+    let world = World::start().await;
+    let phone = world.create_wallet().await;
+    let terms = RequestTerms {
+        kind: Standing,
+        amount: None,
+        ..crate::orders::build_terms(1)
+    };
+    let uri = phone.create_request(terms.clone()).await.unwrap().uri;
+    let request = PaymentUri::parse_payee(&uri, phone.genesis().id()).unwrap();
+    world.pay_request(&request, 5).await;
+    let restored = phone.restore_mnemonic(ReadMethod::Query).await;
+    let repeated_uri = restored.create_request(terms).await.unwrap().uri;
+    assert!(repeated_uri == uri, "the id has another request");
 }

@@ -21,6 +21,7 @@ mod issuing;
 mod key_downloads;
 mod ledger;
 mod model;
+mod moved_payrolls;
 mod moves;
 mod observer;
 mod operators;
