@@ -276,11 +276,11 @@ impl Member<'_> {
     /// Replaces the ledger with its copy from before the wallet's first payment.
     fn sync_with_replaced_history(&self) {
         let root = self.devnet.root.path();
+        let request = get_text(&self.run("phone", "address"), "address");
         self.devnet.run("devnet down --dir net");
         fs::remove_dir_all(root.join("net")).unwrap();
         fs::rename(root.join("old-net"), root.join("net")).unwrap();
         self.devnet.run("devnet up --dir net");
-        let request = get_text(&self.run("phone", "address"), "address");
         self.devnet
             .run(&format!("devnet fund --dir net --to {request} --amount 10"));
         assert_error(root, "wallet --dir phone balance", "conflicting history");

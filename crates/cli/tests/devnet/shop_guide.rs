@@ -76,12 +76,12 @@ pub fn check_shop_guide(devnet: &TestDevnet, supplier: &str) {
         receipts
     );
     assert_eq!([&entries[3][2], &entries[4][2]], [receipts[2], receipts[0]]);
-    let (confirmation, foreign_sale) = (
-        format!("till sale --receipt {} --confirm", receipts[2]),
-        format!("till sale --receipt {} --confirm", receipts[0]),
-    );
+    let [foreign_sale, kept_sale, refunded_sale] =
+        receipts.map(|receipt| format!("till sale --receipt {receipt} --confirm"));
+    devnet.run(&format!("wallet --dir {kept_sale}"));
     for (arguments, code) in [
-        (confirmation.as_str(), "sale_already_confirmed"),
+        (kept_sale.as_str(), "sale_already_confirmed"),
+        (refunded_sale.as_str(), "sale_returned"),
         (foreign_sale.as_str(), "unknown_sale"),
         ("till refund --order order-19", "till_restricted"),
         ("shop sale --order counter --confirm", "sale_returned"),

@@ -521,27 +521,44 @@ fn refuses_a_split_amount_that_fills_the_last_column() {
 
 #[test]
 fn reads_a_small_number_before_one_of_three_digits() {
-    for (text, expected) in [
-        ("Account,Net pay,Hours\n@1,980,160\n@2,870,152", [980, 870]),
+    for (text, expected, needs_total) in [
+        (
+            "Account,Net pay,Hours\n@1,980,160\n@2,870,152",
+            [980, 870],
+            false,
+        ),
         (
             "Account,Net pay,Employee ID\n@1,80,101\n@2,1250,102",
             [80, 1250],
+            false,
         ),
         (
             "Account,Days,Net pay,Hours\n@1,2,180,16\n@2,20,870,152",
             [180, 870],
+            true,
         ),
         (
             "Account,Bonus,Net pay,Hours\n@1,0,980,16\n@2,900,1870,152",
             [980, 1870],
+            true,
         ),
         (
             "Account,Net pay,Hours\n\"@1\",\"1\",\"250\"\n@2,980,40",
             [1, 980],
+            true,
         ),
-        ("Account;Net pay;Hours\n@1;1;250\n@2;980;40", [1, 980]),
+        (
+            "Account;Net pay;Hours\n@1;1;250\n@2;980;40",
+            [1, 980],
+            false,
+        ),
     ] {
         let expected = vec![(1, expected[0] * 100), (2, expected[1] * 100)];
+        if needs_total {
+            assert_text_result(text, None, Some("is read as two cells"));
+        } else {
+            assert_eq!(read_text(text), Ok(expected.clone()), "{text}");
+        }
         // The option states that `980,16` is not one amount.
         let options = ReadOptions {
             decimal_separator: Some(DecimalSeparator::Point),
