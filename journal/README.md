@@ -3,7 +3,7 @@
 The journal records why the product is as it is: each problem, the options with their measurements, and what failed. An entry describes the
 code at the time of writing. The [manual](../docs/README.md) describes the present.
 
-Write one file for each design decision, and list it here. Add a bug as a section of its area's file under [bugs/](bugs).
+Write one file for each design decision, and list it here. Each new bug gets its own file in [bugs/](bugs).
 
 ## Decisions
 
@@ -50,6 +50,7 @@ Write one file for each design decision, and list it here. Add a bug as a sectio
 - [A recovery must not forget an acceptance](inherited-records.md)
 - [The root accepts every record, and resumes first](root-resumes-first.md)
 - [Backup and restore](backup.md)
+- [Branches and cuts after a restore](restored-branches.md)
 - [Refusing replaced keys](replaced-keys.md). **Superseded by [certificates](certificates.md) and [votes-name-keys](votes-name-keys.md).**
 - [Certificates without key-change history](certificates.md). **Its first views are superseded by [votes-name-keys](votes-name-keys.md).**
 - [Votes that name their keys](votes-name-keys.md)
@@ -100,7 +101,9 @@ Write one file for each design decision, and list it here. Add a bug as a sectio
 - [Proving key downloads on slow links](key-downloads.md)
 - [A wallet after its blocks are undone](history-conflict.md)
 - [Fewer error variants, and a generated table of their codes](error-codes.md)
+- [Decisions need a fence](decisions-need-a-fence.md)
 - [Tokens, approvals and webhooks of the HTTP API](http-api.md)
+- [What a server knows after a restore](server-state.md)
 - [Moving a wallet to another shard or mnemonic](moving-a-wallet.md)
 - [Opening balances as claim codes](claim-codes.md)
 - [A proof of income that a payment to oneself cannot imitate](income-proofs.md)
@@ -156,7 +159,8 @@ Write one file for each design decision, and list it here. Add a bug as a sectio
 
 ## Bugs
 
-Each entry has the symptom, the cause and the fix. Some fixes belong to mechanisms that a later decision replaced.
+Each entry has the symptom, the cause and the fix. Bugs of 0.4.0 and later have one file each in [bugs/](bugs). The files below
+hold the earlier ones, some of whose fixes belong to mechanisms that a later decision replaced.
 
 | Area | Superseded fixes |
 |---|---|

@@ -31,3 +31,12 @@ Models that tested or fixed the product found these.
 | `refund --to` is a sale in the customer's books, and OpenAPI omits that `/confirm` also needs the scope `read` | On real processes |
 | The nodes of a benchmark network with TLS do not trust its gateways' authority | At full size |
 | `catch-up` no longer covers a running gateway that finds damage. `members_that_a_failed_peer_ended…` waits 500 ms instead of 1,000, and `streams_the_certified_record…` no longer pins the cause of an end | By a second reader |
+| A wallet or gateway whose network file has an abandoned key change refuses that seat's fence votes (`get_newest_seats`), so 3 further failures make it stale | By reading |
+| A shard's node was not ready for a minute after a restart just after the genesis | Once in 9 runs |
+| `GET /v1/sales?after=` orders by the payer's time, so a late sale from another shard can land behind a cursor | By reading |
+| A successor that pays a refunded wage with `send` and then continues the payroll gets no `wage_paid_separately` | By reading |
+| A claims file that is cut at exactly a page boundary exits with 0, and pays nothing | Once |
+| A wallet with `history_conflict` refuses `history`, which has the ids that recovery.md says to repeat. The guide omits an undone `cancel`, `till retire` and `move` | By reading |
+| A `serve` that starts after a restore sends its queued `invoice.paid` for undone sales until its first poll fails | By reading |
+| A light device with an outdated head and fewer than 4 operators stays `pending`, because its follower never falls back to a scan | By reading |
+| Two devices that `recover` one note at once both report its amount. Their histories are right | Once |
