@@ -671,11 +671,13 @@ async fn refusal_of_a_partly_paid_file_names_its_derived_id() {
     // An id of this form can be chosen only after a run has registered it.
     let office = Device::restore(&harness, "office").await;
     let options = build_untimed_options();
-    let plan = office.wallet.plan_payroll(None, wages.clone(), &options);
-    let plan = plan.await.unwrap();
-    let run = office.wallet.run_payroll(&plan, &options);
+    let derived_id = plan_wages(&employer, None, &wages).await.unwrap().id;
+    let run = async {
+        let plan = office.wallet.plan_payroll(None, wages.clone(), &options);
+        let plan = plan.await.unwrap();
+        office.wallet.run_payroll(&plan, &options).await
+    };
     save_transactions(&harness, interrupt_call(&harness, &office, run, 1).await.1);
-    let derived_id = plan.id.clone();
     pay_wages(&employer, Some(&derived_id.to_string()), &wages[..1]).await;
     pay_wages(&employer, Some("bonus"), &wages[1..]).await;
     let error = plan_wages(&employer, None, &wages).await.unwrap_err();
