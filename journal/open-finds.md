@@ -40,3 +40,8 @@ Models that tested or fixed the product found these.
 | A `serve` that starts after a restore sends its queued `invoice.paid` for undone sales until its first poll fails | By reading |
 | A light device with an outdated head and fewer than 4 operators stays `pending`, because its follower never falls back to a scan | By reading |
 | Two devices that `recover` one note at once both report its amount. Their histories are right | Once |
+| `backup --from` with an older backup does not repair a damaged newest manifest | Once |
+| Concurrent `collect-fees` runs report the same `collected_now` | Once |
+| `api.sqlite` grows by one row for each event and each decided approval, and its loss forgets the charges for exported claim links | By reading |
+| With separate gateway roles under a flood of syncs, a third of the calls fail as `PeerFailure`, against a fifth with all roles | On real processes |
+| The web wallet's export has one row for all forwarded money | By reading |
