@@ -135,6 +135,7 @@ test("a payment is made once despite a double tap, a reload, a second tab or a c
     await member.page.goto(invoiceLink);
     await Promise.all([member.page.waitForRequest("**/SubmitAndFollow"), member.tapControl("Pay 4.01")]);
     // Playwright skips route handlers after `close`, and Chromium then sends the paused request.
+    await member.context.setOffline(true);
     await member.page.goto("about:blank");
     await member.context.close();
     await expect(vendor.page.getByText("Waiting for payment")).toBeVisible();
@@ -180,6 +181,7 @@ test("a payment that is refunded while the browser is closed is not made again",
     member.tapControl("Pay 30.01"),
   ]);
   // Playwright skips route handlers after `close`, and Chromium then sends the paused request.
+  await member.context.setOffline(true);
   await member.page.goto("about:blank");
   await member.context.close();
 
