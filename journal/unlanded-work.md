@@ -14,3 +14,9 @@ same seed delays a shard's block by 4.4 s and two transfers to 3.8 s, and the ca
 Commit 26a66fd draws repeated and interrupted recovery records in the simulation, and has a planted bug for them. It is merged without its
 changes, because it has not run beside the draws of rollbacks, and its seed 72 timed out before any fault. On 18 seeds it found three
 bugs, which are fixed. It did not catch the removal of the signer's check for a later vote in 8 seeds.
+
+## Scripts that show bugs
+
+Commit 16d06ee5 has the reports and scripts of six tests by models, in `finds/`: three of 0.4.0, and three of its fixes. It is merged without its
+changes. A script takes the programs from `SHARDNOTE_BIN`, and exits with 1 while its bug exists. Those of `fix1` also need the harness of
+earlier finds in `SHARDNOTE_FINDS`.
