@@ -330,7 +330,12 @@ impl Recorder {
             state.reached_chains.insert(chain);
             return Ok(None);
         }
-        let Some(stored) = self.load_tip_header(chain)? else {
+        let stored = match self.load_tip_header(chain) {
+            // The other chains continue, and the scrub reports the damage.
+            Err(error @ BackupError::Unrepaired { .. }) => return Ok(Some(error.to_string())),
+            result => result?,
+        };
+        let Some(stored) = stored else {
             (state.first_lost_views).insert(chain, self.chains[&chain].tip().view);
             return Ok(None);
         };

@@ -105,6 +105,10 @@ impl Requests {
         }
     }
 
+    pub fn list_sources(&self) -> impl Iterator<Item = &dyn FrameSource> {
+        self.sources.iter().map(|state| &*state.source)
+    }
+
     pub fn get_source_name(&self, source_index: usize) -> &str {
         self.sources[source_index].source.name()
     }

@@ -2,10 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use shardnote_protocol::{chain::ChainId, header::Header};
+use shardnote_protocol::{chain::ChainId, committee_tracker::CommitteeTracker, header::Header};
 
 use super::{RecordedChain, Recorder};
-use crate::{BackupError, Manifest, spans::SpanIndex};
+use crate::{BackupError, FrameSource, Manifest, Point, source::download_frames, spans::SpanIndex};
 
 impl Recorder {
     pub(super) fn has_lost_tip(&self, first_lost_views: &BTreeMap<ChainId, u64>) -> bool {
@@ -82,7 +82,8 @@ impl Recorder {
         Ok(None)
     }
 
-    /// Returns the header of the tip of `chain`, or `None` if the file that holds it is lost.
+    /// Returns the header of the tip of `chain`, from the sources if its file is damaged or missing. Returns
+    /// `None` if only the branch of a later record is available, and [`BackupError::Unrepaired`] if neither is.
     pub(super) fn load_tip_header(
         &mut self,
         chain: ChainId,
@@ -92,26 +93,74 @@ impl Recorder {
             .get_mut(&chain)
             .expect("only listed chains have requests");
         if let (None, Some(manifest)) = (&recorded.tip_header, &self.manifest) {
+            let tip = recorded.tip();
             let index = SpanIndex::new(self.directory.clone(), manifest.sequence, Some(chain));
-            let span = index.find_span(chain, recorded.tip().height);
-            match span.and_then(|span| self.directory.read_segments(&span)) {
-                Ok(segments) => {
-                    let block = segments
-                        .into_iter()
-                        .flat_map(|segment| segment.blocks)
-                        .last();
-                    recorded.tip_header = (block.map(|block| block.header))
-                        .filter(|header| header.compute_digest() == recorded.tip().digest);
-                }
-                Err(error)
-                    if error.is_lost_file()
-                        || matches!(error, BackupError::MissingBlock { .. }) =>
+            let stored = index.find_span(chain, tip.height).and_then(|span| {
+                let segments = self.directory.read_segments(&span)?.into_iter();
+                let block = segments.flat_map(|segment| segment.blocks).last();
+                let height = tip.height;
+                (block.map(|block| block.header))
+                    .filter(|header| header.compute_digest() == tip.digest)
+                    .ok_or(BackupError::MissingBlock { chain, height })
+            });
+            recorded.tip_header = match stored {
+                Ok(header) => Some(header),
+                Err(damage)
+                    if damage.is_lost_file()
+                        || matches!(damage, BackupError::MissingBlock { .. }) =>
                 {
-                    tracing::warn!("the backup continues after an earlier increment: {error}");
+                    let sources = self.requests.list_sources();
+                    fetch_tip_header(sources, &self.committees, chain, tip).map_err(|cause| {
+                        BackupError::Unrepaired {
+                            damage: Box::new(damage),
+                            cause: Box::new(cause),
+                        }
+                    })?
                 }
                 Err(error) => return Err(error),
-            }
+            };
         }
         Ok(recorded.tip_header.clone())
     }
+}
+
+/// Returns the header of the stored `tip`. If no source has it, returns `None` if one proves that a record has replaced it.
+fn fetch_tip_header<'a>(
+    sources: impl Iterator<Item = &'a dyn FrameSource>,
+    committees: &CommitteeTracker,
+    chain: ChainId,
+    tip: &Point,
+) -> Result<Option<Header>, BackupError> {
+    let replaces_tip = |header: &Header| {
+        let is_not_descendant = header.height <= tip.height || header.abandons_view(tip.view);
+        header.last_record().is_some()
+            && is_not_descendant
+            && header.context.timestamp_ms > tip.timestamp_ms
+    };
+    let (mut is_replaced, mut failures) = (false, Vec::new());
+    for source in sources {
+        let fetch_header = |height: u64| {
+            let heights = height.min(u64::MAX - 1)..height.saturating_add(1);
+            // Only the header is used, so the block may be pruned at any age.
+            let frames = download_frames(source, committees, chain, heights, u64::MAX)?;
+            Ok::<_, String>(frames[0].last_header().clone())
+        };
+        match fetch_header(tip.height) {
+            Ok(header) if header.compute_digest() == tip.digest => return Ok(Some(header)),
+            result => {
+                let offer = (source.fetch_tips().ok()).and_then(|mut tips| tips.remove(&chain));
+                let newest = (offer.filter(|offer| offer.height > 0))
+                    .and_then(|offer| fetch_header(offer.height).ok());
+                is_replaced |= result.iter().chain(&newest).any(replaces_tip);
+                let cause = result.err().unwrap_or("it has another branch".to_owned());
+                failures.push(format!("{}: {cause}", source.name()));
+            }
+        }
+    }
+    is_replaced.then_some(None).ok_or(BackupError::NoSource {
+        chain,
+        first_height: tip.height,
+        last_height: tip.height,
+        failures,
+    })
 }

@@ -56,3 +56,77 @@ fn an_increment_that_no_source_supplies_stays_damaged() {
         assert_eq!(test.list_problems().len(), 1);
     }
 }
+
+/// Increment 1 has the tips of the root and the zone, and increments 2 and 3 have only blocks of the shard.
+/// Also returns the ledger of increment 0.
+fn create_backup_with_stalled_root() -> (TestBackup, TestLedger) {
+    let mut test = TestBackup::new();
+    test.record_ledger();
+    let base = test.ledger.clone();
+    test.settle_payments(1);
+    test.record_ledger();
+    for _ in 0..2 {
+        test.save_payment();
+        test.skip_seal_delay();
+        test.record_ledger();
+    }
+    (test, base)
+}
+
+/// Flips a bit in the record with `record_index`. Record 0 is the manifest, and the chains follow in order.
+fn damage_record(path: &Path, record_index: usize) {
+    const RECORD_HEADER_SIZE: usize = 40;
+    let contents = fs::read(path).unwrap();
+    let offset = (0..record_index).fold(0, |offset, _| {
+        let size = u64::from_le_bytes(contents[offset..offset + 8].try_into().unwrap());
+        offset + RECORD_HEADER_SIZE + size as usize
+    });
+    flip_byte(path, |_| offset + RECORD_HEADER_SIZE + 10);
+}
+
+/// The first source lags, and the second has the chains up to the damaged increment.
+#[test]
+fn keeps_the_increments_after_a_damaged_tip() {
+    for record_index in 0..=5 {
+        let (test, base) = create_backup_with_stalled_root();
+        let expected = test.open_backup().manifest().clone();
+        damage_record(&test.get_directory().get_increment_path(1), record_index);
+        let mut survivor = LedgerSource::new(&test.ledger);
+        *survivor.tip_heights.get_mut(&SHARD).unwrap() -= 2;
+        let manifest = test.record_from([LedgerSource::new(&base), survivor]);
+        assert_eq!(manifest, expected, "record_index={record_index}");
+        assert_eq!(test.scrub_increments(&[&test.ledger]), [0u64; 0]);
+        test.assert_all_restored();
+    }
+}
+
+#[test]
+fn a_damaged_tip_that_no_source_supplies_changes_no_increment() {
+    for record_index in 0..=5 {
+        let (test, base) = create_backup_with_stalled_root();
+        let expected = test.open_backup().manifest().clone();
+        damage_record(&test.get_directory().get_increment_path(1), record_index);
+        match test.open_recorder(vec![LiveSource::new(&base)]) {
+            Ok(mut recorder) => drop(test.record_rounds(&mut recorder)),
+            Err(error) => assert!(matches!(error, BackupError::Unrepaired { .. }), "{error}"),
+        }
+        let backup = test.open_backup();
+        assert_eq!(backup.manifest(), &expected, "record_index={record_index}");
+        assert_eq!(test.scrub_increments(&[&base]), [1]);
+    }
+}
+
+/// The restored chains are shorter or longer than the stored ones.
+#[test]
+fn continues_before_a_damaged_tip_that_a_record_has_abandoned() {
+    for record_index in 0..=5 {
+        for payment_count in [0, 4] {
+            let (mut test, base) = create_backup_with_stalled_root();
+            damage_record(&test.get_directory().get_increment_path(1), record_index);
+            test.restore_network(&base, 1);
+            test.settle_payments(payment_count);
+            test.record_ledger();
+            test.assert_all_restored();
+        }
+    }
+}
