@@ -3,10 +3,13 @@
 The customer is on another shard, so the shop's entries have no height.
 """
 
+import contextlib
 import http.server
 import json
 import pathlib
 import shutil
+import sqlite3
+import subprocess
 import threading
 
 from client_support import create_wallet, run_wallet, wait_until
@@ -17,8 +20,9 @@ class ReceiverHandler(http.server.BaseHTTPRequestHandler):
     def do_POST(self):
         event = json.loads(self.rfile.read(int(self.headers["content-length"])))
         # Each order has its id as its memo.
-        self.server.messages.append((event["type"], event["data"]["memo"], self.headers["webhook-id"]))
-        self.send_response(204)
+        if self.server.is_available:
+            self.server.messages.append((event["type"], event["data"]["memo"], self.headers["webhook-id"]))
+        self.send_response(204 if self.server.is_available else 500)
         self.end_headers()
 
     def log_message(self, *_):
@@ -45,9 +49,33 @@ def assert_messages(receiver, directory, paid_ids, received_ids):
     return set(messages)
 
 
+def check_upgraded_backlog(receiver, creation):
+    """A backup that is made while messages of release 0.4.0 are undelivered gives them again."""
+    create_wallet("upgraded", "--shard 0")
+    run_wallet("upgraded", creation.replace("create shop", "create first"))
+    sell("upgraded", "backlog")
+    receiver.is_available = False
+    with serve_wallet("shardnote", "upgraded"):
+        wait_until(lambda: run_wallet("upgraded", "webhook list")["webhooks"][0]["pending_count"] == 2)
+    run_wallet("upgraded", creation.replace("create shop", "create later"))
+    with contextlib.closing(sqlite3.connect("upgraded/api.sqlite", timeout=60, isolation_level=None)) as database:
+        # As after the migration: the cursor follows the stored messages, and the wallet has no position for the name.
+        database.execute(
+            """UPDATE webhooks SET name = 'shop', is_started = 0, start_request_id = NULL,
+                   start_cursor = (SELECT start_cursor FROM webhooks WHERE name = 'later') WHERE name = 'first'"""
+        )
+        run_wallet("upgraded", "webhook delete later")
+        with serve_wallet("shardnote", "upgraded"):
+            wait_until(lambda: database.execute("SELECT is_started FROM webhooks").fetchall() == [(1,)])
+    run_wallet("upgraded", "backup --to upgraded-backup")
+    receiver.is_available = True
+    run_wallet("upgraded-backup", creation)
+    assert_messages(receiver, "upgraded-backup", ["backlog"], ["backlog"])
+
+
 def main():
     receiver = http.server.ThreadingHTTPServer(("127.0.0.1", 0), ReceiverHandler)
-    receiver.messages = []
+    receiver.messages, receiver.is_available = [], True
     threading.Thread(target=receiver.serve_forever, daemon=True).start()
     creation = f"webhook create shop --url http://127.0.0.1:{receiver.server_port}/ --event invoice.paid,payment.received"
     create_wallet("customer", "--shard 0", 100)
@@ -66,6 +94,9 @@ def main():
     run_wallet("customer", f"send --to {open_invoice} --allow-delay")
     sell("shop", "lost")
     wait_until(lambda: run_wallet("restored", "balance")["private"] == "4.00")
+    # A refused deletion keeps the backup's position.
+    deletion = subprocess.run("shardnote --json wallet --dir restored webhook delete shop".split(), capture_output=True)
+    assert json.loads(deletion.stdout)["error_code"] == "not_found", deletion
     run_wallet("restored", creation)
     messages = assert_messages(receiver, "restored", ["open"], ["new", "open", "lost"])
     assert [message[1] for message in messages & first_messages] == ["new"], "a repeated message keeps its id"
@@ -78,6 +109,8 @@ def main():
     for order_id in ["new", "lost"]:
         issue_invoice("before-webhook", order_id, "--recover")
     assert_messages(receiver, "before-webhook", ["lost"], ["open", "lost"])
+
+    check_upgraded_backlog(receiver, creation)
 
 
 if __name__ == "__main__":

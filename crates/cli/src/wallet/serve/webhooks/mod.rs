@@ -45,7 +45,7 @@ pub(super) async fn create_webhook(
     Ok(webhook)
 }
 
-/// Deletes the webhook `name`, and its position even if only a backup has supplied that.
+/// Deletes the webhook `name`, and its position. A refusal keeps the position that a backup has supplied.
 pub(super) async fn delete_webhook(
     wallet: &Wallet,
     database: &Database,
@@ -54,7 +54,7 @@ pub(super) async fn delete_webhook(
     let stored_name = name.clone();
     let deletion = database
         .run_transaction(move |transaction| store::delete_webhook(transaction, &stored_name));
-    let entry = deletion.await;
+    let entry = deletion.await?;
     reader::write_position(wallet, &name, None).await?;
-    entry
+    Ok(entry)
 }

@@ -69,8 +69,11 @@ impl EventReader {
         if let Some(start) = &webhook.start {
             reader.skip_earlier_events(start).await?;
         }
-        write_position(wallet, name, Some(reader.position.clone())).await?;
-        reader.saved_position = reader.position.clone();
+        // The start of a webhook of release 0.4.0 follows its stored messages, even undelivered ones.
+        if webhook.entry.pending_count == 0 {
+            reader.saved_position = reader.position.clone();
+        }
+        write_position(wallet, name, Some(reader.saved_position.clone())).await?;
         let id = webhook.id;
         let update = (service.database)
             .run_transaction(move |transaction| Ok(store::mark_started(transaction, id)?));
