@@ -73,23 +73,75 @@ fn integration_guide_and_generated_client_work() {
 }
 
 /// Runs `script_name` in a devnet with enough operators for a light wallet.
-fn run_client(script_name: &str) {
+fn run_client(script_name: &str, arguments: &[&str]) {
     let devnet = TestDevnet::start_with_gateways(4);
-    let status = Command::new("python3")
+    let output = Command::new("python3")
         .args(["-B", &format!("{CRATE_DIRECTORY}/tests/{script_name}")])
+        .args(arguments)
         .current_dir(devnet.root.path())
         .env("PATH", build_search_path())
         .env("SHARDNOTE_PASSPHRASE", WALLET_PASSPHRASE)
-        .status();
-    assert!(status.unwrap().success());
+        .output()
+        .unwrap();
+    let stderr = String::from_utf8_lossy(&output.stderr);
+    assert!(output.status.success(), "{stderr}");
 }
 
 #[test]
 fn token_reads_and_spends_only_what_it_may() {
-    run_client("token_client.py");
+    run_client("token_client.py", &[]);
 }
 
 #[test]
 fn webhook_announces_each_sale_once_across_restores() {
-    run_client("webhook_client.py");
+    run_client("webhook_client.py", &[]);
+}
+
+/// Known issue: a payroll's dry run is planned against the paid wages, and the limit does not apply to it.
+///
+/// Trigger: A `spend` token without `read` knows a paid payroll's id, addresses and memos.
+/// Effect: Dry runs with many amounts for each address reveal the wages by bisection.
+#[test]
+#[should_panic(expected = "AssertionError: a dry run shows which range holds the wage")]
+fn dry_run_hides_paid_wages_from_a_token_without_read() {
+    run_client("known_issue_client.py", &["check_dry_run_hides_wages"]);
+}
+
+/// Known issue: a refund compares its invoice with the sale before the limit applies.
+///
+/// Trigger: A `spend` token without `read` refunds a whole sale to an invoice of a guessed amount.
+/// Effect: The refusal shows whether the guess is exact, even above `--approval-above`.
+#[test]
+#[should_panic(expected = "AssertionError: a refusal confirms the sale's amount")]
+fn refusal_hides_the_amount_of_a_sale_from_a_token_without_read() {
+    run_client(
+        "known_issue_client.py",
+        &["check_refusal_hides_sale_amount"],
+    );
+}
+
+/// Known issue: only a new `api.sqlite` recomputes the charges, and only once.
+///
+/// Trigger: A restored directory has already served with `--approval-above`, or has an old `api.sqlite`.
+/// Effect: The limit omits what the lost server has paid since then.
+#[test]
+#[should_panic(expected = "AssertionError: the API has paid 60.00 with a limit of 50.00")]
+fn limit_counts_payments_after_a_backup_that_was_served() {
+    run_client(
+        "known_issue_client.py",
+        &["check_limit_survives_served_backup"],
+    );
+}
+
+/// Known issue: the newest transaction of an id decides whether the whole id counts as a command's.
+///
+/// Trigger: A command adds a row to a payroll of the API, and `api.sqlite` is lost within 24 hours.
+/// Effect: `--approval-above` omits that payroll.
+#[test]
+#[should_panic(expected = "AssertionError: the API has paid 60.00 with a limit of 50.00")]
+fn restored_limit_counts_a_payroll_that_a_command_has_extended() {
+    run_client(
+        "known_issue_client.py",
+        &["check_limit_survives_appended_payroll"],
+    );
 }
