@@ -45,3 +45,6 @@ Models that tested or fixed the product found these.
 | `api.sqlite` grows by one row for each event and each decided approval, and its loss forgets the charges for exported claim links | By reading |
 | With separate gateway roles under a flood of syncs, a third of the calls fail as `PeerFailure`, against a fifth with all roles | On real processes |
 | The web wallet's export has one row for all forwarded money | By reading |
+| `no_batch_is_certified_until_7_nodes_have_synced_it` sends the outputs again also after a voter's restart, and allows 9 s instead of 4 s. Only the leader's restart should need that | By a second reader |
+| A one-row claims funding answers `review_required` only for a member's exact amount, which confirms a guess of a token without `read` | On real processes |
+| While a tip's increment is damaged, a slow source can delay the next increment by more than 1.5 s | By reading |
