@@ -420,8 +420,14 @@ fn stream_cannot_start_before_the_kept_tables() {
     (0..110).for_each(|_| world.seal_batches(EPOCH_MS, &batch));
     let (_, request) = world.create_wait(reader, vec![[7; 16]]);
     let mut cohort = world.start_cohort(vec![request]);
+    // Rule RECORD-7: the wallet has missed nothing until its shard mints.
     assert_eq!(
         world.take_replies(&mut cohort, 0),
+        [(0, Ok(RecordReply::Heartbeat))]
+    );
+    world.mint_seal();
+    assert_eq!(
+        world.take_replies(&mut cohort, EPOCH_MS),
         [(0, Ok(RecordReply::Expired))]
     );
 }
