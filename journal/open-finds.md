@@ -48,3 +48,4 @@ Models that tested or fixed the product found these.
 | `no_batch_is_certified_until_7_nodes_have_synced_it` sends the outputs again also after a voter's restart, and allows 9 s instead of 4 s. Only the leader's restart should need that | By a second reader |
 | A one-row claims funding answers `review_required` only for a member's exact amount, which confirms a guess of a token without `read` | On real processes |
 | While a tip's increment is damaged, a slow source can delay the next increment by more than 1.5 s | By reading |
+| If the browser clears the web wallet's storage during a sync, the page can get an unhandled `AbortError`, probably from `transaction.done` in `records.ts` | Once, in a browser test |
