@@ -1,0 +1,12 @@
+# The member path at the peak
+
+Release 0.4.0 had carried 600 payments/s between light wallets, which is 3% of the peak. Its limits were unknown.
+
+## Questions for the first run
+
+One machine collapses at 100 member payments/s, and cannot hold the tables and connections of the peak. So:
+
+1. At 20,000 transfers/s, what fails first when the member rate rises from 600 to 2,000/s on one serving and one sync machine for each operator?
+2. Where does the time of a wait and of a sync go, by the profiles of those machines?
+
+32 shards suffice. They need 32 generators, which is the most that a run can have with that many shards.
