@@ -1,4 +1,4 @@
-//! Measures waits at 5 operators with 2 serving processes each, which are runtimes of this process.
+//! Measures waits at 5 operators whose serving processes are runtimes of this process.
 //!
 //! The tables, queries, TLS connections and wallets' checks of their records are real. The chains
 //! are synthetic, nothing ingests them, and all processes share one copy of the tables.
@@ -26,28 +26,34 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
 use tonic::service::Routes;
 
-use self::wallets::Wallet;
+use self::wallets::{Payment, Wallet};
 use self::workload::{SEAL_INTERVAL, SEAL_OUTPUT_COUNT, SHARD_COUNT, Workload, derive_key};
 use super::RecordService;
 use crate::monitoring::WorkloadMetrics;
 use crate::process::WorkerContext;
 
 const OPERATOR_COUNT: usize = 5;
-const PROCESSES_PER_OPERATOR: usize = 2;
 const WORKER_COUNT: usize = 2;
 /// The waits start evenly during these seals.
 const START_SEALS: Range<usize> = 10..360;
 const WAIT_SEAL_COUNT: usize = 200;
 /// A wait is paid this many seals after its start.
 const PAYMENT_OFFSETS: Range<usize> = 40..50;
+/// One wallet in this many verifies its updates.
+const VERIFICATION_INTERVAL: usize = 16;
 const WINDOW_SEAL_COUNT: usize = 50;
-/// With faults, both processes of operator 0 are paused during these seals.
+/// With faults, all processes of operator 0 are paused during these seals.
 const OUTAGE_SEALS: Range<usize> = 150..350;
-/// With faults, both processes of operator 1 get these seals [`LAG`] late.
+/// With faults, all processes of operator 1 get these seals [`LAG`] late.
 const LAGGING_SEALS: Range<usize> = 200..280;
 const LAG: Duration = Duration::from_secs(2);
 /// With faults, one process of operator 2 is paused during these seals.
 const PAUSE_SEALS: Range<usize> = 310..340;
+
+/// Returns the number in the environment variable `SHARDNOTE_WAIT_{name}`.
+fn read_setting(name: &str, default: usize) -> usize {
+    std::env::var(format!("SHARDNOTE_WAIT_{name}")).map_or(default, |text| text.parse().unwrap())
+}
 
 fn create_runtime(name: &'static str, worker_count: usize) -> Runtime {
     let (mut builder, index) = (Builder::new_multi_thread(), AtomicUsize::new(0));
@@ -107,14 +113,15 @@ fn start_operators(
     metrics: &Arc<WorkloadMetrics>,
     has_faults: bool,
 ) -> (Network, impl Sized + use<>) {
+    let process_count = read_setting("PROCESSES", 2);
     let keys =
         Vec::from_iter((0..OPERATOR_COUNT).map(|index| OperatorKey::from_seed(&[index as u8; 32])));
-    let processes = Vec::from_iter((0..OPERATOR_COUNT * PROCESSES_PER_OPERATOR).map(|_| {
+    let processes = Vec::from_iter((0..OPERATOR_COUNT * process_count).map(|_| {
         let runtime = create_runtime("gateway", WORKER_COUNT);
         let listener = runtime.block_on(tokio::net::TcpListener::bind("127.0.0.1:0"));
         (runtime, listener.unwrap())
     }));
-    let operators = keys.iter().zip(processes.chunks(PROCESSES_PER_OPERATOR));
+    let operators = keys.iter().zip(processes.chunks(process_count));
     let operators = operators.enumerate().map(|(index, (key, processes))| {
         let addresses = (processes.iter()).map(|(_, listener)| listener.local_addr().unwrap());
         let urls = addresses.map(|address| format!("https://{address}"));
@@ -130,7 +137,7 @@ fn start_operators(
     };
     let (mut tasks, mut runtimes, mut seal_senders) = (JoinSet::new(), Vec::new(), Vec::new());
     for (process_index, (runtime, listener)) in processes.into_iter().enumerate() {
-        let (operator_index, guard) = (process_index / PROCESSES_PER_OPERATOR, runtime.enter());
+        let (operator_index, guard) = (process_index / process_count, runtime.enter());
         let (key, metrics) = (&keys[operator_index], metrics.clone());
         let workers = WorkerContext {
             metrics,
@@ -163,7 +170,7 @@ fn start_operators(
         runtime.spawn(serve_router(listener, router, server_options));
         if has_faults && operator_index == 0 {
             schedule_pause(&runtime, workload, OUTAGE_SEALS);
-        } else if has_faults && process_index == 2 * PROCESSES_PER_OPERATOR {
+        } else if has_faults && process_index == 2 * process_count {
             schedule_pause(&runtime, workload, PAUSE_SEALS);
         }
         drop(guard);
@@ -184,7 +191,7 @@ async fn run_waits(
     options: ClientOptions,
     wait_count: usize,
 ) -> Vec<(usize, Wallet)> {
-    let mut waits = Vec::new();
+    let (mut waits, slot_count) = (Vec::new(), read_setting("SLOTS", 1));
     for index in 0..wait_count {
         let progress = (START_SEALS.len() * index) as f64 / wait_count as f64;
         let seal_index = START_SEALS.start + progress as usize;
@@ -195,7 +202,13 @@ async fn run_waits(
         let reader = chains.create_reader(ShardId((index % SHARD_COUNT) as u8));
         let paid_index = seal_index + rand::random_range(PAYMENT_OFFSETS);
         let key = derive_key(paid_index, rand::random_range(..SEAL_OUTPUT_COUNT));
-        let wait = Wallet::new(network.clone(), options.clone(), reader, key)
+        let spare_keys = std::iter::repeat_with(rand::random);
+        let payment = Payment {
+            keys: ([key].into_iter().chain(spare_keys).take(slot_count)).collect(),
+            leaf_count: ((paid_index + 1) * SHARD_COUNT) as u64,
+            is_verified: index % VERIFICATION_INTERVAL == 0,
+        };
+        let wait = Wallet::new(network.clone(), options.clone(), reader, payment)
             .wait_for_payment(started_at + SEAL_INTERVAL * WAIT_SEAL_COUNT as u32);
         waits.push(tokio::spawn(async move { (paid_index, wait.await) }));
     }
@@ -222,13 +235,14 @@ fn print_delays(workload: &Workload, waits: &[(usize, Wallet)]) {
     }
 }
 
-/// `SHARDNOTE_WAIT_RATE` is the number of new waits in a second. `SHARDNOTE_WAIT_FAULTS` enables faults.
+/// `SHARDNOTE_WAIT_RATE` is the number of new waits in a second, `SHARDNOTE_WAIT_SLOTS` that of each
+/// wait's slots, and `SHARDNOTE_WAIT_PROCESSES` that of each operator's processes.
+/// `SHARDNOTE_WAIT_FAULTS` enables faults.
 #[test]
 #[ignore = "a measurement that needs 6 cores and 20,000 file descriptors"]
 fn measure_wait_cost() {
     raise_descriptor_limit();
-    let rate: usize =
-        std::env::var("SHARDNOTE_WAIT_RATE").map_or(100, |rate| rate.parse().unwrap());
+    let rate = read_setting("RATE", 100);
     let wait_count = rate * (SEAL_INTERVAL * START_SEALS.len() as u32).as_secs() as usize;
     let has_faults = std::env::var("SHARDNOTE_WAIT_FAULTS").is_ok();
     let directory = tempfile::tempdir().unwrap();

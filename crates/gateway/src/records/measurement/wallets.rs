@@ -7,8 +7,9 @@ use std::time::Duration;
 use futures::StreamExt;
 use rand::seq::SliceRandom;
 use shardnote_api::{ClientOptions, GatewayClient};
-use shardnote_pir::{Operators, RecordReader, RecordReply};
+use shardnote_pir::{Operators, RecordQuery, RecordReader, RecordReply, RecordUpdate};
 use shardnote_protocol::network::Network;
+use shardnote_protocol::spend_context::LeafCounts;
 use shardnote_protocol::tag::LookupKey;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
@@ -24,11 +25,25 @@ enum Fault {
     Expired,
 }
 
+/// What a wallet waits for.
+pub struct Payment {
+    /// The lookup key of each slot. The first is that of the payment.
+    pub keys: Vec<LookupKey>,
+    /// The leaf count after the payment's seal.
+    pub leaf_count: u64,
+    /// Whether the wallet extends its trees and opens its answers. That costs more than the gateways'
+    /// work, so the other wallets only track their positions.
+    pub is_verified: bool,
+}
+
 pub struct Wallet {
     network: Arc<Network>,
     options: ClientOptions,
     reader: RecordReader,
-    key: LookupKey,
+    payment: Payment,
+    /// The height and the leaf counts of the last update.
+    checkpoint: Option<(u64, LeafCounts)>,
+    next_position: u64,
     /// In order of preference as peers.
     operator_indexes: Vec<usize>,
     /// The index of the operator and of its URL, in order of preference.
@@ -48,7 +63,7 @@ impl Wallet {
         network: Arc<Network>,
         options: ClientOptions,
         reader: RecordReader,
-        key: LookupKey,
+        payment: Payment,
     ) -> Self {
         let mut operator_indexes = Vec::from_iter(0..network.operators.len());
         operator_indexes.shuffle(&mut rand::rng());
@@ -63,8 +78,10 @@ impl Wallet {
             gateways: gateways.collect(),
             network,
             options,
+            next_position: reader.next_position(),
             reader,
-            key,
+            payment,
+            checkpoint: None,
             operator_indexes,
             clients: BTreeMap::new(),
             failure_times: BTreeMap::new(),
@@ -126,6 +143,29 @@ impl Wallet {
         Some(())
     }
 
+    fn accept_update(&mut self, query: &RecordQuery, update: RecordUpdate) {
+        let header = &update.proof.header;
+        let (_, summary) = header.shard_summary().unwrap();
+        let counts = LeafCounts {
+            local: summary.batch_count,
+            receipt: summary.minted_seal.leaf_count,
+        };
+        self.checkpoint = Some((header.height, counts));
+        if let Some(answer) = update.answers.last() {
+            self.next_position = answer.end_position();
+        }
+        let is_paid = match self.payment.is_verified {
+            true => {
+                let progress = self.reader.accept_update(query, update, |_| true);
+                !progress.unwrap().records.is_empty()
+            }
+            false => self.next_position >= self.payment.leaf_count,
+        };
+        if is_paid {
+            self.paid_at.get_or_insert_with(Instant::now);
+        }
+    }
+
     async fn read_stream(&mut self, gateway: (usize, usize), peers: &[usize]) -> Fault {
         let (operators, network_id) = (&self.network.operators, self.network.genesis.id());
         let client = self.clients.entry(gateway).or_insert_with(|| {
@@ -136,11 +176,13 @@ impl Wallet {
             network_id: *network_id,
             peer_keys: std::array::from_fn(|index| operators[peers[index]].encryption_key.0),
         };
-        let (query, request) =
-            (self
-                .reader
-                .create_request(vec![self.key], &peers, &mut rand::rng()))
-            .unwrap();
+        let keys = self.payment.keys.clone();
+        let (query, mut request) =
+            (self.reader.create_request(keys, &peers, &mut rand::rng())).unwrap();
+        if let Some((height, counts)) = self.checkpoint {
+            (request.height, request.counts) = (height, counts);
+        }
+        request.next_position = self.next_position;
         let mut replies = match timeout(TIMEOUT, client.follow_records(&request)).await {
             Ok(Ok(replies)) => replies,
             Ok(Err(_)) => return Fault::Entry("refused"),
@@ -154,14 +196,11 @@ impl Wallet {
                         (self.fault_count, self.has_expired) = (0, false);
                     }
                     let seal = update.proof.header.shard_summary().unwrap().1.minted_seal;
-                    let progress = self.reader.accept_update(&query, *update, |_| true);
-                    if !progress.unwrap().records.is_empty() {
-                        self.paid_at.get_or_insert_with(Instant::now);
-                    }
+                    self.accept_update(&query, *update);
                     unread_mint = [unread_mint, Some(seal)]
                         .into_iter()
                         .flatten()
-                        .find(|seal| seal.leaf_count > self.reader.next_position());
+                        .find(|seal| seal.leaf_count > self.next_position);
                     if unread_mint.is_some_and(|unread| {
                         Duration::from_millis(seal.active_time_ms - unread.active_time_ms)
                             > self.withheld_timeout
