@@ -1,14 +1,15 @@
 //! The format of a record table, in which the XOR of the 3 rows of a lookup key is that key's record.
 //!
-//! A record is its [`RecordBody`], the siblings of the output in its batch tree, those of its leaf in
-//! the receipt tree, its index in the table, and its BLAKE3 path to the table's root.
+//! A record is its [`RecordBody`], the output's commitment with its siblings in the batch tree, the
+//! siblings of its leaf in the receipt tree, its index in the table, and its BLAKE3 path to the table's
+//! root. The commitment stands at its own index in its group, and the indexes follow the order of the
+//! outputs. So neighboring records share most of their bytes, and a pass reads those only once.
 
 use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use shardnote_protocol::{
     encryption::{CompactOutput, PAYEE_CIPHERTEXT_SIZE},
-    field::FieldElement,
     impl_redacted_debug,
     poseidon::Domain,
     settlement::Leaf,
@@ -33,13 +34,16 @@ pub(crate) const MAX_SUBTREE_LEVEL: usize = 3;
 /// The most levels of a table's BLAKE3 tree.
 const MAX_DEPTH: u8 = 15;
 /// The longest encoding of a [`RecordBody`].
-pub(crate) const BODY_SIZE: usize = 8 + 2 + 51 + 64 + PAYEE_CIPHERTEXT_SIZE;
+pub(crate) const BODY_SIZE: usize = INFO_OFFSET + 51;
+/// The offsets of fields in a [`RecordBody`].
+pub(crate) const OUTPUT_INDEX_OFFSET: usize = 8;
+pub(crate) const INFO_OFFSET: usize = OUTPUT_INDEX_OFFSET + 2 + 32 + PAYEE_CIPHERTEXT_SIZE;
 /// The siblings of one level of a Poseidon tree.
 pub(crate) const LEVEL_SIZE: usize = (ARITY - 1) * size_of::<PoseidonNode>();
 
 pub(crate) type PoseidonNode = [u8; 32];
 pub(crate) type Node = [u8; 10];
-type RecordIndex = u16;
+pub(crate) type RecordIndex = u16;
 
 /// Depends on the table's last seal, so no payer knows it before its output is in the table.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -59,15 +63,14 @@ pub(crate) struct TableHeader {
     pub root: Node,
 }
 
-/// An output without its tag, which the BLAKE3 path replaces by its lookup key.
+/// An output without its commitment and its tag, which the BLAKE3 path replaces by its lookup key.
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) struct RecordBody {
     pub position: u64,
     pub output_index: u16,
-    pub info: BatchInfo,
-    pub commitment: FieldElement,
     pub ephemeral_key: [u8; 32],
     pub payee_ciphertext: [u8; PAYEE_CIPHERTEXT_SIZE],
+    pub info: BatchInfo,
 }
 
 /// An output that all 4 operators list under the lookup key of a slot.
@@ -132,7 +135,7 @@ impl TableHeader {
 
     /// Returns the offset of the receipt tree's siblings in a record.
     pub fn receipt_offset(&self) -> usize {
-        BODY_SIZE + usize::from(self.batch_level_count) * LEVEL_SIZE
+        BODY_SIZE + size_of::<PoseidonNode>() + usize::from(self.batch_level_count) * LEVEL_SIZE
     }
 
     /// Returns the offset of the index in a record.
@@ -164,8 +167,12 @@ impl TableHeader {
             return None;
         }
         let body = RecordBody::deserialize(&mut &contents[..BODY_SIZE]).ok()?;
-        let batch_siblings = &contents[BODY_SIZE..self.receipt_offset()];
-        let mut batch_path = decode_path(body.output_index.into(), batch_siblings)?;
+        let batch_nodes = &contents[BODY_SIZE..self.receipt_offset()];
+        let mut batch_nodes: Vec<PoseidonNode> = batch_nodes.as_chunks().0.to_vec();
+        (batch_nodes.get_mut(..=usize::from(body.output_index) % ARITY)?).rotate_right(1);
+        let commitment = borsh::from_slice(&batch_nodes[0]).ok()?;
+        let mut batch_path =
+            decode_path(body.output_index.into(), batch_nodes[1..].as_flattened())?;
         let empty_levels = batch_path.siblings.len()..BATCH_TREE_DEPTH;
         (batch_path.siblings)
             .extend(empty_levels.map(|level| [get_empty_node(Domain::BatchNode, level); _]));
@@ -174,13 +181,13 @@ impl TableHeader {
         Some(Record {
             slot_index,
             output: CompactOutput {
-                commitment: body.commitment,
+                commitment,
                 ephemeral_key: body.ephemeral_key,
                 tag: Tag::Unsigned([0; _]),
                 payee_ciphertext: body.payee_ciphertext,
             },
             leaf: Leaf {
-                batch_root: batch_path.compute_root(Domain::BatchNode, body.commitment),
+                batch_root: batch_path.compute_root(Domain::BatchNode, commitment),
                 source_shard: body.info.source_shard,
                 accept_mask: body.info.accept_mask,
             },

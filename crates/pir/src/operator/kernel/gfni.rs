@@ -15,7 +15,7 @@ use std::{
     ops::Range,
 };
 
-use super::{BLOCK_ROW_COUNT, BlockSelection, LINE_SIZE, RowSum};
+use super::{BLOCK_ROW_COUNT, BlockSelection, LINE_SIZE, RowSlice, RowSum, SLICE_SUM_COUNT};
 
 /// With fewer sums, plain XORs cost less than the transposition.
 pub const MIN_SUM_COUNT: usize = 3;
@@ -198,83 +198,104 @@ fn accumulate_line<const N: usize>(
     }
 }
 
-/// Rows that are transposed once, for many passes.
-pub struct TransposedRows {
-    /// By block, line and group.
-    matrices: Vec<Tile>,
-    line_count: usize,
+/// One block of rows that is transposed once, for many passes. Its matrices are by line and group.
+pub struct TransposedBlock(Vec<Tile>);
+
+impl TransposedBlock {
+    #[target_feature(enable = "avx512bw,gfni")]
+    pub fn new(block: &[u8], row_size: usize) -> Self {
+        let rows = &Vec::from_iter(block.chunks(row_size));
+        let (line_count, group_count) = (row_size / LINE_SIZE, count_groups(rows));
+        let mut matrices = vec![[_mm512_setzero_si512(); 8]; group_count * line_count];
+        for first_line in (0..line_count).step_by(CHUNK_LINE_COUNT) {
+            let mut transposer = Transposer {
+                rows,
+                lines: first_line..line_count.min(first_line + CHUNK_LINE_COUNT),
+                group_count,
+                matrices: &mut matrices[first_line * group_count..],
+                next_group: 0,
+            };
+            transposer.advance_to(group_count);
+        }
+        Self(matrices)
+    }
 }
 
-impl TransposedRows {
-    #[target_feature(enable = "avx512bw,gfni")]
-    pub fn new(rows: &[&[u8]], row_size: usize) -> Self {
-        let line_count = row_size / LINE_SIZE;
-        let mut matrices = Vec::with_capacity(count_groups(rows) * line_count);
-        for rows in rows.chunks(BLOCK_ROW_COUNT) {
-            let group_count = count_groups(rows);
-            for first_line in (0..line_count).step_by(CHUNK_LINE_COUNT) {
-                let lines = first_line..line_count.min(first_line + CHUNK_LINE_COUNT);
-                let offset = matrices.len();
-                matrices.resize(
-                    offset + lines.len() * group_count,
-                    [_mm512_setzero_si512(); 8],
-                );
-                let mut transposer = Transposer {
-                    rows,
-                    lines,
-                    group_count,
-                    matrices: &mut matrices[offset..],
-                    next_group: 0,
-                };
-                transposer.advance_to(group_count);
-            }
-        }
-        Self {
-            matrices,
-            line_count,
-        }
+/// Word `2l + w` of vector `v` of the result has the selection bytes of tile `16l + 2v + w`, for the
+/// group of rows from `first_index`.
+#[inline]
+#[target_feature(enable = "avx512bw,gfni")]
+fn transpose_slices(get_slice: impl Fn(usize) -> RowSlice, first_index: usize) -> Tile {
+    let bit_selectors = _mm512_set1_epi64(0x8040_2010_0804_0201_u64 as i64);
+    let mut vectors = [bit_selectors; 8];
+    for index in 0..8 {
+        // SAFETY: both types have 64 bytes and no invalid values.
+        vectors[7 - index] =
+            unsafe { transmute::<RowSlice, __m512i>(get_slice(first_index + index)) };
     }
+    vectors = interleave_lines(vectors);
+    for vector in &mut vectors {
+        *vector = _mm512_gf2p8affine_epi64_epi8::<0>(bit_selectors, *vector);
+    }
+    vectors
+}
 
-    /// See [`super::PreparedRows::compute_sums`]. The products stay interleaved until the last block.
-    #[target_feature(enable = "avx512bw,gfni")]
-    pub fn compute_sums(&self, selections: &[&[BlockSelection]], sums: &mut [u8]) {
-        let (line_count, tile_pair_count) = (self.line_count, selections.len().div_ceil(16));
-        let mut buffer = MATRICES.take();
-        buffer.clear();
-        buffer.resize(
-            line_count * tile_pair_count * 2,
-            [_mm512_setzero_si512(); 8],
-        );
-        let products = buffer.as_chunks_mut::<2>().0;
-        let mut block_selections = vec![[[[0; 2]; _]; 2]; tile_pair_count];
-        let blocks = self.matrices.chunks(line_count * MAX_GROUP_COUNT);
-        for (block_index, block) in blocks.enumerate() {
-            for (output, selections) in
-                (block_selections.as_flattened_mut().iter_mut()).zip(selections.chunks(8))
-            {
-                *output = interleave_selections(|index| Some(&selections.get(index)?[block_index]));
-            }
-            let lines = block.chunks(block.len() / line_count);
-            for (matrices, products) in lines.zip(products.chunks_mut(tile_pair_count)) {
-                // The first 16 pairs of tiles prefetch the next line's matrices.
-                let mut later_bytes = matrices.as_ptr_range().end.cast::<u8>();
-                let later_end = later_bytes.wrapping_add(size_of_val(matrices));
-                for (products, selections) in products.iter_mut().zip(&block_selections) {
-                    *products = multiply_line(matrices, selections, *products, later_bytes);
-                    later_bytes =
-                        (later_bytes.wrapping_add(size_of_val(matrices) / 16)).min(later_end);
+/// See [`super::PreparedRows::compute_sums`]. The products stay interleaved until the last block.
+#[target_feature(enable = "avx512bw,gfni")]
+pub fn compute_sums(
+    blocks: &[TransposedBlock],
+    get_slice: impl Fn(usize) -> RowSlice,
+    row_size: usize,
+    sums: &mut [u8],
+) {
+    let (line_count, tile_pair_count) = (row_size / LINE_SIZE, sums.len().div_ceil(16 * row_size));
+    let mut buffer = MATRICES.take();
+    buffer.clear();
+    buffer.resize(
+        line_count * tile_pair_count * 2,
+        [_mm512_setzero_si512(); 8],
+    );
+    let products = buffer.as_chunks_mut::<2>().0;
+    let mut selections: [[Selections; 2]; SLICE_SUM_COUNT / 16] = [[[[0; 2]; _]; 2]; _];
+    for (block_index, TransposedBlock(block)) in blocks.iter().enumerate() {
+        let group_count = block.len() / line_count;
+        for pair in 0..(group_count / 2).min(MAX_GROUP_COUNT / 2) {
+            let first_index = block_index * BLOCK_ROW_COUNT + 16 * pair;
+            let first = transpose_slices(&get_slice, first_index);
+            let second = transpose_slices(&get_slice, first_index + 8);
+            for index in 0..8 {
+                let vectors = [
+                    _mm512_unpacklo_epi64(first[index], second[index]),
+                    _mm512_unpackhi_epi64(first[index], second[index]),
+                ];
+                // SAFETY: both types have 128 bytes and no invalid values.
+                let lanes = unsafe { transmute::<[__m512i; 2], [[[i64; 2]; 4]; 2]>(vectors) };
+                for lane in 0..4 {
+                    let [even, odd] = &mut selections[8 * lane + index];
+                    (even[pair], odd[pair]) = (lanes[0][lane], lanes[1][lane]);
                 }
             }
         }
-        let row_size = line_count * LINE_SIZE;
-        for (tile_index, sums) in sums.chunks_mut(8 * row_size).enumerate() {
-            for line_index in 0..line_count {
-                let products = buffer[2 * line_index * tile_pair_count + tile_index];
-                add_products(products, sums.chunks_mut(row_size), line_index);
+        let next_block = blocks.get(block_index + 1).map_or(block, |next| &next.0);
+        let next_lines = block.chunks(group_count).skip(1).chain([&next_block[..]]);
+        let lines = block.chunks(group_count).zip(next_lines);
+        for ((matrices, next_line), products) in lines.zip(products.chunks_mut(tile_pair_count)) {
+            // The first 16 pairs of tiles prefetch the next line's matrices.
+            let mut later_bytes = next_line.as_ptr().cast::<u8>();
+            let later_end = later_bytes.wrapping_add(size_of_val(matrices));
+            for (products, selections) in products.iter_mut().zip(&selections) {
+                *products = multiply_line(matrices, selections, *products, later_bytes);
+                later_bytes = (later_bytes.wrapping_add(size_of_val(matrices) / 16)).min(later_end);
             }
         }
-        MATRICES.set(buffer);
     }
+    for (tile_index, sums) in sums.chunks_mut(8 * row_size).enumerate() {
+        for line_index in 0..line_count {
+            let products = buffer[2 * line_index * tile_pair_count + tile_index];
+            add_products(products, sums.chunks_mut(row_size), line_index);
+        }
+    }
+    MATRICES.set(buffer);
 }
 
 /// Returns the groups of `rows`, rounded up to whole pairs.

@@ -4,6 +4,13 @@
 #[allow(unsafe_code)]
 mod gfni;
 mod portable;
+mod slices;
+
+use std::ops::Range;
+
+use rayon::prelude::*;
+
+pub(super) use self::slices::{RowSlice, SLICE_SUM_COUNT, slice_selections};
 
 /// The most rows of one call of [`accumulate_rows`].
 pub(super) const BLOCK_ROW_COUNT: usize = 512;
@@ -24,97 +31,134 @@ pub(super) struct RowSum<'a> {
 #[allow(unsafe_code)]
 pub(super) fn accumulate_rows(rows: &[&[u8]], sums: &mut [RowSum]) {
     #[cfg(target_arch = "x86_64")]
+    if sums.len() >= gfni::MIN_SUM_COUNT && gfni::is_supported() {
+        // SAFETY: the CPU has the function's target features.
+        return unsafe { gfni::accumulate_rows(rows, sums) };
+    }
+    run_vectorized(
+        #[inline(always)]
+        || portable::accumulate_rows(rows, sums),
+    );
+}
+
+/// Runs `task`, which must be inlined, with the widest vectors that the CPU has.
+#[allow(unsafe_code)]
+pub(super) fn run_vectorized(task: impl FnOnce()) {
+    #[cfg(target_arch = "x86_64")]
     {
         #[target_feature(enable = "avx512f")]
-        fn accumulate_avx512(rows: &[&[u8]], sums: &mut [RowSum]) {
-            portable::accumulate_rows(rows, sums);
+        fn run_avx512(task: impl FnOnce()) {
+            task();
         }
         #[target_feature(enable = "avx2")]
-        fn accumulate_avx2(rows: &[&[u8]], sums: &mut [RowSum]) {
-            portable::accumulate_rows(rows, sums);
-        }
-        if sums.len() >= gfni::MIN_SUM_COUNT && gfni::is_supported() {
-            // SAFETY: the CPU has the function's target features.
-            return unsafe { gfni::accumulate_rows(rows, sums) };
+        fn run_avx2(task: impl FnOnce()) {
+            task();
         }
         if is_x86_feature_detected!("avx512f") {
             // SAFETY: the CPU has the function's target feature.
-            return unsafe { accumulate_avx512(rows, sums) };
+            return unsafe { run_avx512(task) };
         }
         if is_x86_feature_detected!("avx2") {
             // SAFETY: the CPU has the function's target feature.
-            return unsafe { accumulate_avx2(rows, sums) };
+            return unsafe { run_avx2(task) };
         }
     }
-    portable::accumulate_rows(rows, sums);
+    task();
+}
+
+/// Starts to load the line at `address`, which need not be valid, into the L2 cache.
+#[inline(always)]
+#[allow(unsafe_code)]
+fn prefetch_line(address: *const u8) {
+    #[cfg(target_arch = "x86_64")]
+    // SAFETY: every x86-64 CPU has the instruction, and it never faults.
+    unsafe {
+        std::arch::x86_64::_mm_prefetch::<{ std::arch::x86_64::_MM_HINT_T1 }>(address.cast());
+    }
+    let _ = address;
 }
 
 /// Consecutive rows in the layout that suits the CPU's kernel, for a table that many passes read.
 pub(super) struct PreparedRows {
+    row_count: usize,
     row_size: usize,
     layout: RowLayout,
 }
 
+/// Each element has one block.
 enum RowLayout {
-    Plain(Vec<u8>),
+    Plain(Vec<Vec<u8>>),
     #[cfg(target_arch = "x86_64")]
-    Transposed(gfni::TransposedRows),
+    Transposed(Vec<gfni::TransposedBlock>),
 }
 
 #[allow(unsafe_code)]
 impl PreparedRows {
-    pub fn new(rows: &[u8], row_size: usize) -> Self {
-        #[cfg(target_arch = "x86_64")]
-        if gfni::is_supported() {
-            let rows = Vec::from_iter(rows.chunks(row_size));
-            // SAFETY: the CPU has the function's target features.
-            let layout =
-                RowLayout::Transposed(unsafe { gfni::TransposedRows::new(&rows, row_size) });
-            return Self { row_size, layout };
+    /// `write_block` writes the rows with the given indexes to zeroed bytes. It runs on several threads.
+    pub fn new(
+        row_count: usize,
+        row_size: usize,
+        write_block: impl Fn(Range<usize>, &mut [u8]) + Sync,
+    ) -> Self {
+        let first_indexes = (0..row_count).into_par_iter().step_by(BLOCK_ROW_COUNT);
+        let blocks = first_indexes.map(|first_index| {
+            let indexes = first_index..row_count.min(first_index + BLOCK_ROW_COUNT);
+            let mut block = vec![0; indexes.len() * row_size];
+            write_block(indexes, &mut block);
+            block
+        });
+        let layout = match () {
+            #[cfg(target_arch = "x86_64")]
+            () if gfni::is_supported() => {
+                // SAFETY: the CPU has the function's target features.
+                let blocks =
+                    blocks.map(|block| unsafe { gfni::TransposedBlock::new(&block, row_size) });
+                RowLayout::Transposed(blocks.collect())
+            }
+            () => RowLayout::Plain(blocks.collect()),
+        };
+        Self {
+            row_count,
+            row_size,
+            layout,
         }
-        let layout = RowLayout::Plain(rows.to_vec());
-        Self { row_size, layout }
     }
 
-    /// Returns the XOR of the rows of each of `selections`, which have one element for each block.
-    pub fn compute_sums(&self, selections: &[&[BlockSelection]]) -> Vec<u8> {
-        let row_size = self.row_size;
-        let mut sums = vec![0; selections.len() * row_size];
+    pub fn row_size(&self) -> usize {
+        self.row_size
+    }
+
+    pub fn byte_count(&self) -> usize {
+        self.row_count * self.row_size
+    }
+
+    /// Returns the XOR of the rows of each of the first `sum_count` selections, which is between 1 and
+    /// [`SLICE_SUM_COUNT`]. `get_slice` takes the index of a row, and should be inlined.
+    pub fn compute_sums(&self, sum_count: usize, get_slice: impl Fn(usize) -> RowSlice) -> Vec<u8> {
+        let mut sums = vec![0; sum_count * self.row_size];
+        let get_slice = |index| match index < self.row_count {
+            true => get_slice(index),
+            false => RowSlice::default(),
+        };
         match &self.layout {
-            _ if selections.is_empty() => {}
             #[cfg(target_arch = "x86_64")]
             // SAFETY: `new` has checked the function's target features.
-            RowLayout::Transposed(rows) => unsafe { rows.compute_sums(selections, &mut sums) },
-            RowLayout::Plain(rows) => {
-                for (block_index, block) in rows.chunks(BLOCK_ROW_COUNT * row_size).enumerate() {
-                    let sums = selections.iter().zip(sums.chunks_mut(row_size));
-                    let sums = sums.map(|(blocks, sum)| RowSum {
-                        selection: blocks[block_index],
-                        sum,
-                    });
-                    let block = Vec::from_iter(block.chunks(row_size));
-                    accumulate_rows(&block, &mut Vec::from_iter(sums));
+            RowLayout::Transposed(blocks) => unsafe {
+                gfni::compute_sums(blocks, get_slice, self.row_size, &mut sums);
+            },
+            RowLayout::Plain(blocks) => {
+                for (block, first_index) in blocks.iter().zip((0..).step_by(BLOCK_ROW_COUNT)) {
+                    let slices = std::array::from_fn(|index| get_slice(first_index + index));
+                    let selections = slices::unslice_block(&slices, sum_count);
+                    let sums = (selections.into_iter().zip(sums.chunks_mut(self.row_size)))
+                        .map(|(selection, sum)| RowSum { selection, sum });
+                    let rows = Vec::from_iter(block.chunks(self.row_size));
+                    accumulate_rows(&rows, &mut Vec::from_iter(sums));
                 }
             }
         }
         sums
     }
-}
-
-/// Writes the bits of `selection` that `mask` has set to the start of `output`, in order.
-#[allow(unsafe_code)]
-pub(super) fn compress_selection(selection: &[u8], mask: &[u64], output: &mut [BlockSelection]) {
-    #[cfg(target_arch = "x86_64")]
-    if is_x86_feature_detected!("bmi2") && is_x86_feature_detected!("popcnt") {
-        #[target_feature(enable = "bmi2,popcnt")]
-        fn compress_bmi2(selection: &[u8], mask: &[u64], output: &mut [BlockSelection]) {
-            let extract_bits = |word, mask| std::arch::x86_64::_pext_u64(word, mask);
-            portable::compress_selection(selection, mask, output, extract_bits);
-        }
-        // SAFETY: the CPU has the function's target features.
-        return unsafe { compress_bmi2(selection, mask, output) };
-    }
-    portable::compress_selection(selection, mask, output, portable::extract_bits);
 }
 
 #[cfg(test)]
@@ -190,66 +234,35 @@ mod tests {
             (448, 512, 16),
             (1088, 513, 41),
             (2304, 1100, 8),
-            (64, 5, 0),
+            (256, 1536, 512),
+            (64, 700, 449),
         ] {
             let rows = generate_bytes(row_count * row_size, rng);
-            let selections: Vec<[BlockSelection; 3]> =
-                Vec::from_iter((0..sum_count).map(|_| rng.random()));
+            let selections = Vec::from_iter((0..sum_count).map(|_| generate_bytes(448, rng)));
+            // Row `index` has the bit `2 * index + 1` of each selection.
             let mut expected = vec![0; sum_count * row_size];
             for (selection, sum) in selections.iter().zip(expected.chunks_mut(row_size)) {
                 (rows.chunks(row_size).enumerate())
-                    .filter(|&(index, _)| get_bit(selection.as_flattened(), index))
+                    .filter(|&(index, _)| get_bit(selection, 2 * index + 1))
                     .for_each(|(_, row)| xor_into(sum, row));
             }
-            let selections = Vec::from_iter(selections.iter().map(|blocks| &blocks[..]));
+            let targets = Vec::from_iter((0..row_count as u16).map(|index| (2 * index + 1, index)));
+            let mut slices = vec![RowSlice::default(); row_count];
+            let selections = Vec::from_iter(selections.iter().map(Vec::as_slice));
+            slice_selections(&selections, &targets, &mut slices);
+            let blocks = rows.chunks(BLOCK_ROW_COUNT * row_size).map(Vec::from);
             let plain = PreparedRows {
+                row_count,
                 row_size,
-                layout: RowLayout::Plain(rows.clone()),
+                layout: RowLayout::Plain(blocks.collect()),
             };
-            for prepared in [PreparedRows::new(&rows, row_size), plain] {
+            let native = PreparedRows::new(row_count, row_size, |indexes, block| {
+                block.copy_from_slice(&rows[indexes.start * row_size..indexes.end * row_size])
+            });
+            for prepared in [native, plain] {
                 assert!(
-                    prepared.compute_sums(&selections) == expected,
+                    prepared.compute_sums(sum_count, |index| slices[index]) == expected,
                     "row_size={row_size} row_count={row_count}"
-                );
-            }
-        }
-    }
-
-    #[test]
-    fn every_compression_equals_a_bit_by_bit_one() {
-        let rng = &mut ChaCha8Rng::seed_from_u64(2);
-        let random_mask: [u64; 16] = rng.random();
-        for mask in [[0; 16], [u64::MAX; 16], [1 << 63; 16], random_mask] {
-            let (selection, mut outputs) = (generate_bytes(128, rng), [[[0; _]; 2]; 2]);
-            compress_selection(&selection, &mask, &mut outputs[0]);
-            portable::compress_selection(
-                &selection,
-                &mask,
-                &mut outputs[1],
-                portable::extract_bits,
-            );
-            assert_eq!(outputs[0], outputs[1]);
-            let indexes = (0..1024).filter(|index| mask[index / 64] >> (index % 64) & 1 == 1);
-            for (rank, index) in indexes.enumerate() {
-                assert_eq!(
-                    get_bit(outputs[0].as_flattened(), rank),
-                    get_bit(&selection, index)
-                );
-            }
-        }
-    }
-
-    #[test]
-    fn compression_keeps_the_last_bits_at_every_offset() {
-        for offset in 0..64 {
-            let (selection, mask) = ([u8::MAX; 16], [(1u64 << offset) - 1, u64::MAX]);
-            let mut output: [BlockSelection; 1] = [[0; _]];
-            compress_selection(&selection, &mask, &mut output);
-            for rank in 0..BLOCK_ROW_COUNT {
-                assert_eq!(
-                    get_bit(&output[0], rank),
-                    rank < offset + 64,
-                    "offset={offset} rank={rank}"
                 );
             }
         }

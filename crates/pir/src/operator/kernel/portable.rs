@@ -5,7 +5,7 @@
 
 use std::hint::black_box;
 
-use super::{BlockSelection, LINE_SIZE, RowSum};
+use super::{LINE_SIZE, RowSum};
 
 /// The rows that are processed at once.
 const WORD_ROW_COUNT: usize = u32::BITS as usize;
@@ -140,45 +140,5 @@ fn accumulate_column<const SIZE: usize>(
             column = xor_columns(column, &group[subset]);
         }
         *target = column;
-    }
-}
-
-/// Returns the bits of `word` that `mask` has set, as its lowest bits.
-pub fn extract_bits(word: u64, mut mask: u64) -> u64 {
-    (0..mask.count_ones()).fold(0, |bits, rank| {
-        let bit = word >> mask.trailing_zeros() & 1;
-        mask &= mask - 1;
-        bits | bit << rank
-    })
-}
-
-/// See [`super::compress_selection`].
-#[inline(always)]
-pub fn compress_selection(
-    selection: &[u8],
-    mask: &[u64],
-    output: &mut [BlockSelection],
-    extract_bits: impl Fn(u64, u64) -> u64,
-) {
-    let words = output.as_flattened_mut().as_chunks_mut().0;
-    let (mut pending_bits, mut bit_count) = (0u64, 0);
-    for (&word, &mask) in selection.as_chunks().0.iter().zip(mask) {
-        let (word_index, offset) = (bit_count / 64, bit_count % 64);
-        let Some(target) = words.get_mut(word_index) else {
-            return;
-        };
-        let bits = u128::from(extract_bits(u64::from_le_bytes(word), mask)) << offset;
-        pending_bits |= bits as u64;
-        *target = pending_bits.to_le_bytes();
-        bit_count += mask.count_ones() as usize;
-        pending_bits = std::hint::select_unpredictable(
-            bit_count / 64 > word_index,
-            (bits >> 64) as u64,
-            pending_bits,
-        );
-    }
-    // The bits of the last word of `mask` can extend into one more word of `output`.
-    if let Some(target) = words.get_mut(bit_count / 64) {
-        *target = pending_bits.to_le_bytes();
     }
 }

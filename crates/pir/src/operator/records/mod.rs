@@ -3,12 +3,14 @@
 //! | Module | Job |
 //! |---|---|
 //! | `ticks`, `table` | Group seals into ticks, and build the tables of each |
+//! | `bands` | Store what neighboring records share only once |
 //! | `nodes`, `recent` | Keep the recent tables, tree nodes and shard headers |
 //! | `shares` | Answer many standing queries in one pass over a table |
 //! | `conditions` | Rank the gateways of the other operators by their progress |
 //! | `checkpoints` | Serve the waits of a shard that has stopped minting |
 //! | `cohort` | Combine the 4 answers of each query, and decide when its wallet gets what |
 
+mod bands;
 mod checkpoints;
 mod cohort;
 mod conditions;

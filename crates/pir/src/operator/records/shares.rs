@@ -4,10 +4,7 @@ use std::sync::Arc;
 
 use super::table::RecordTable;
 use crate::{
-    operator::{
-        OperatorIdentity, Result, TableError,
-        kernel::{BLOCK_ROW_COUNT, compress_selection},
-    },
+    operator::{OperatorIdentity, Result, TableError},
     query_key::QueryKey,
     records::{
         format::{MAC_SIZE, MAX_SLOT_COUNT, SELECTION_SIZE},
@@ -143,8 +140,8 @@ pub fn answer_cohorts(table: &RecordTable, cohorts: &[&CohortShares]) -> Vec<Tab
     let queries = cohorts.iter().flat_map(|cohort| cohort.list_queries(table));
     let selections =
         Vec::from_iter(queries.flat_map(|query| query.selections.chunks(SELECTION_SIZE)));
-    let (header, sums) = (table.header, compute_sums(table, &selections));
-    let mut records = (sums.chunks(header.row_size())).map(|sum| &sum[..header.record_size()]);
+    let (header, sums) = (table.header, table.compute_sums(&selections));
+    let mut records = sums.chunks(header.record_size());
     Vec::from_iter(cohorts.iter().map(|cohort| {
         let (queries, slot_count) = (cohort.list_queries(table), cohort.slot_count);
         let mut bytes = Vec::with_capacity(queries.len() * header.get_answer_size(slot_count));
@@ -158,14 +155,4 @@ pub fn answer_cohorts(table: &RecordTable, cohorts: &[&CohortShares]) -> Vec<Tab
         }
         TableAnswer { header, bytes }
     }))
-}
-
-/// Returns the XOR of the rows of each of `selections`.
-fn compute_sums(table: &RecordTable, selections: &[&[u8]]) -> Vec<u8> {
-    let block_count = table.row_count.div_ceil(BLOCK_ROW_COUNT).max(1);
-    let mut compressed = vec![[0; _]; selections.len() * block_count];
-    for (selection, output) in selections.iter().zip(compressed.chunks_mut(block_count)) {
-        compress_selection(selection, &table.stored_rows, output);
-    }
-    (table.rows).compute_sums(&Vec::from_iter(compressed.chunks(block_count)))
 }

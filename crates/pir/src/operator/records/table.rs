@@ -1,6 +1,9 @@
-//! Builds one record table.
+//! Builds one record table, and computes the sums of its rows.
+//!
+//! The rows are never computed. Each is the XOR of some records, so a pass turns its selections of rows
+//! into selections of records, and adds the records, most of whose bytes are shared.
 
-use std::collections::HashSet;
+use std::{cell::RefCell, collections::HashSet};
 
 use rayon::prelude::*;
 use shardnote_protocol::{
@@ -13,28 +16,38 @@ use shardnote_protocol::{
     tree::{ARITY, get_empty_node},
 };
 
-use super::{nodes::RecentNodes, ticks::SealedBatch};
+use super::{
+    bands::{Band, RecordLocation, build_bands},
+    nodes::RecentNodes,
+    ticks::SealedBatch,
+};
 use crate::{
     note_row::BatchInfo,
-    operator::kernel::{LINE_SIZE, PreparedRows},
+    operator::kernel::{RowSlice, SLICE_SUM_COUNT, run_vectorized, slice_selections},
     records::format::{
         BODY_SIZE, LEVEL_SIZE, Node, PoseidonNode, ROW_COUNT, RecordBody, Salt, TableHeader,
         derive_row_indexes, find_subtree_level,
     },
-    table::xor_into,
 };
 
 /// Peeling needs 1.23 rows for each record, and a full table has 1.25.
 pub(super) const MAX_RECORD_COUNT: usize = ROW_COUNT * 4 / 5;
 
+thread_local! {
+    /// The working memory of a pass, whose reuse saves a page fault for every 64 records.
+    static SLICES: RefCell<Vec<RowSlice>> = const { RefCell::new(Vec::new()) };
+}
+
 /// The rows of the outputs of consecutive leaves.
 pub struct RecordTable {
     pub(super) header: TableHeader,
     seal_timestamp_ms: u64,
-    /// One bit for each row, set if `rows` holds it. The other rows are zero.
-    pub(super) stored_rows: Vec<u64>,
-    pub(super) row_count: usize,
-    pub(super) rows: PreparedRows,
+    /// The row that peeling has given to each record, ascending, with that record's index. The other
+    /// rows are zero.
+    stored_rows: Vec<(u16, u16)>,
+    /// In the order of peeling, pairs of record indexes: the row of the first includes that of the second.
+    dependencies: Vec<(u16, u16)>,
+    bands: Vec<Band>,
 }
 
 /// A leaf of the receipt tree after the work that does not depend on its table.
@@ -42,7 +55,7 @@ pub(super) struct TableLeaf {
     pub hash: FieldElement,
     position: u64,
     entries: Vec<Entry>,
-    /// The levels of the batch tree that have more than one node.
+    /// The levels of the batch tree, up to the first that has one node.
     batch_levels: Vec<Vec<PoseidonNode>>,
 }
 
@@ -67,7 +80,8 @@ impl TableLeaf {
         }) else {
             return leaf;
         };
-        let levels = tree.levels().iter().take_while(|nodes| nodes.len() > 1);
+        let level_count = tree.levels().partition_point(|nodes| nodes.len() > 1);
+        let levels = tree.levels()[..=level_count].iter();
         leaf.batch_levels =
             Vec::from_iter(levels.map(|nodes| nodes.iter().map(FieldElement::to_bytes).collect()));
         let info = BatchInfo::from_decision(batch.decision, epoch, batch.outputs.len() as u16);
@@ -77,7 +91,6 @@ impl TableLeaf {
                 position,
                 output_index: output_index as u16,
                 info,
-                commitment: output.commitment,
                 ephemeral_key: output.ephemeral_key,
                 payee_ciphertext: output.payee_ciphertext,
             };
@@ -149,8 +162,7 @@ fn peel_entries(row_indexes: &[[usize; 3]]) -> Vec<(usize, usize)> {
 
 impl RecordTable {
     /// Rule RECORD-2: of the outputs of `leaves` with one lookup key, the table keeps the first.
-    /// `buffer` is working memory, whose reuse saves a page fault for every 4 records.
-    pub(super) fn new(leaves: &[TableLeaf], last_seal: &Header, buffer: &mut Vec<u8>) -> Self {
+    pub(super) fn new(leaves: &[TableLeaf], last_seal: &Header) -> Self {
         let mut keys = HashSet::with_capacity(leaves.iter().map(TableLeaf::entry_count).sum());
         let entries = (leaves.iter())
             .flat_map(|leaf| leaf.entries.iter().map(move |entry| (leaf, entry)))
@@ -159,36 +171,71 @@ impl RecordTable {
         let row_indexes =
             Vec::from_iter((entries.iter()).map(|(_, entry)| derive_row_indexes(&entry.key)));
         let order = peel_entries(&row_indexes);
-        // A record's index is the rank of its free row among the stored ones.
-        let mut ranks = vec![None; ROW_COUNT];
+        let mut free_rows = vec![None; entries.len()];
         for &(entry_index, row) in &order {
-            ranks[row] = Some(entry_index);
+            free_rows[entry_index] = Some(row);
         }
-        let (mut records, mut stored_rows) = (Vec::new(), vec![0; ROW_COUNT / 64]);
-        for (row, rank) in ranks.iter_mut().enumerate() {
-            if let Some(entry_index) = *rank {
-                *rank = Some(records.len());
-                records.push(entries[entry_index]);
-                stored_rows[row / 64] |= 1 << (row % 64);
+        let (mut records, mut record_indexes) = (Vec::new(), vec![None; ROW_COUNT]);
+        for (entry, row) in entries.into_iter().zip(free_rows) {
+            if let Some(row) = row {
+                record_indexes[row] = Some(records.len() as u16);
+                records.push(entry);
             }
         }
-        let header = write_records(leaves, &records, last_seal, buffer);
-        let row_size = header.row_size();
-        for &(entry_index, free_row) in order.iter().rev() {
-            let rank = ranks[free_row].expect("every free row is stored");
-            let other_ranks = row_indexes[entry_index].map(|row| ranks[row]);
-            for other_rank in (other_ranks.into_iter().flatten()).filter(|&other| other != rank) {
-                let ranges = [rank, other_rank].map(|rank| rank * row_size..(rank + 1) * row_size);
-                let [row, other_row] = buffer.get_disjoint_mut(ranges).expect("ranks differ");
-                xor_into(row, other_row);
-            }
-        }
+        let dependencies = order.iter().flat_map(|&(entry_index, free_row)| {
+            let index = record_indexes[free_row].expect("every free row is stored");
+            let other_indexes = row_indexes[entry_index].map(|row| record_indexes[row]);
+            (other_indexes.into_iter().flatten())
+                .filter_map(move |other| (other != index).then_some((index, other)))
+        });
+        let stored_rows = (0..).zip(&record_indexes);
+        let writer = RecordWriter::new(leaves, &records, last_seal);
+        let locations = Vec::from_iter(records.iter().map(|(leaf, entry)| RecordLocation {
+            position: leaf.position,
+            output_index: entry.output_index,
+        }));
         Self {
-            header,
+            header: writer.header,
             seal_timestamp_ms: last_seal.context.timestamp_ms,
-            stored_rows,
-            row_count: records.len(),
-            rows: PreparedRows::new(buffer, row_size),
+            stored_rows: (stored_rows.filter_map(|(row, &index)| Some((row, index?)))).collect(),
+            dependencies: dependencies.collect(),
+            bands: build_bands(&writer.header, &locations, |index, record| {
+                writer.write_record(index, record)
+            }),
+        }
+    }
+
+    /// Returns the XOR of the rows of each of `selections`, one record's size for each.
+    pub(super) fn compute_sums(&self, selections: &[&[u8]]) -> Vec<u8> {
+        let record_size = self.header.record_size();
+        let mut sums = vec![0; selections.len() * record_size];
+        let mut slices = SLICES.take();
+        slices.resize(self.stored_rows.len() + 1, RowSlice::default());
+        let chunks = selections.chunks(SLICE_SUM_COUNT);
+        for (selections, sums) in chunks.zip(sums.chunks_mut(SLICE_SUM_COUNT * record_size)) {
+            slice_selections(selections, &self.stored_rows, &mut slices);
+            run_vectorized(
+                #[inline(always)]
+                || self.accumulate_record_slices(&mut slices),
+            );
+            for band in &self.bands {
+                band.write_sums(&slices, record_size, sums);
+            }
+        }
+        SLICES.set(slices);
+        sums
+    }
+
+    /// Takes the slice of each record's row, and one more. Replaces each by the XOR of the slices that
+    /// select the earlier records.
+    #[inline(always)]
+    fn accumulate_record_slices(&self, slices: &mut [RowSlice]) {
+        for &(index, other) in &self.dependencies {
+            slices[usize::from(other)] = slices[usize::from(other)] ^ slices[usize::from(index)];
+        }
+        let mut sum = RowSlice::default();
+        for slice in slices {
+            (*slice, sum) = (sum, sum ^ *slice);
         }
     }
 
@@ -202,76 +249,105 @@ impl RecordTable {
         self.seal_timestamp_ms
     }
 
-    /// Returns the size of the stored rows, which each selection reads.
+    /// Returns the size of the table in memory.
     pub fn byte_count(&self) -> usize {
-        self.row_count * self.header.row_size()
+        let band_byte_count: usize = self.bands.iter().map(Band::byte_count).sum();
+        band_byte_count + size_of_val(&self.stored_rows[..]) + size_of_val(&self.dependencies[..])
     }
 }
 
-impl TableHeader {
-    /// Returns the size of a record with its padding.
-    pub(super) fn row_size(&self) -> usize {
-        self.record_size().next_multiple_of(LINE_SIZE)
-    }
+/// Encodes the records of one table.
+struct RecordWriter<'a> {
+    header: TableHeader,
+    records: &'a [(&'a TableLeaf, &'a Entry)],
+    /// Of each leaf.
+    receipt_siblings: Vec<Vec<u8>>,
+    /// Of each level of a batch tree.
+    empty_nodes: Vec<PoseidonNode>,
+    /// The levels of the BLAKE3 tree below its root.
+    levels: Vec<Vec<Node>>,
 }
 
-/// Replaces `rows` by `records`, which belong to `leaves`, and returns their header.
-fn write_records(
-    leaves: &[TableLeaf],
-    records: &[(&TableLeaf, &Entry)],
-    last_seal: &Header,
-    rows: &mut Vec<u8>,
-) -> TableHeader {
-    let (first_position, receipt_siblings) = (leaves[0].position, list_receipt_siblings(leaves));
-    let salt = Digest::from_value(
-        "shardnote 4 record salt",
-        &(first_position, last_seal.compute_digest()),
-    );
-    let batch_level_count = leaves.iter().map(|leaf| leaf.batch_levels.len()).max();
-    let receipt_size = receipt_siblings.iter().map(Vec::len).max();
-    let mut header = TableHeader {
-        first_position,
-        end_position: first_position + leaves.len() as u64,
-        batch_level_count: batch_level_count.unwrap_or(0) as u8,
-        receipt_level_count: (receipt_size.unwrap_or(0) / LEVEL_SIZE) as u8,
-        depth: records.len().next_power_of_two().ilog2() as u8,
-        salt: Salt(salt.0.as_chunks().0[0]),
-        root: Node::default(),
-    };
-    let (row_size, index_offset) = (header.row_size(), header.index_offset());
-    rows.resize(records.len() * row_size, 0);
-    let empty_nodes = Vec::from_iter(
-        (0..header.batch_level_count.into())
-            .map(|level| get_empty_node(Domain::BatchNode, level).to_bytes()),
-    );
-    let items = rows.par_chunks_mut(row_size).zip(records).enumerate();
-    let hashes = items
-        .with_min_len(256)
-        .map(|(index, (row, (leaf, entry)))| {
-            row.fill(0);
-            row[..BODY_SIZE].copy_from_slice(&entry.body);
-            let levels = row[BODY_SIZE..header.receipt_offset()].chunks_mut(LEVEL_SIZE);
-            for (level, output) in levels.enumerate() {
-                let nodes = leaf.batch_levels.get(level).map_or(&[][..], Vec::as_slice);
-                let get_node = |index| *nodes.get(index as usize).unwrap_or(&empty_nodes[level]);
-                write_siblings(output, entry.output_index as u64 >> (2 * level), get_node);
-            }
-            let siblings = &receipt_siblings[(leaf.position - first_position) as usize];
-            row[header.receipt_offset()..][..siblings.len()].copy_from_slice(siblings);
-            (header.salt).hash_leaf(index, &entry.key, &row[..index_offset])
-        });
-    let mut levels = build_levels(header.salt, hashes.collect());
-    header.root = levels.pop().expect("the last level is the root")[0];
-    for (index, row) in rows.chunks_mut(row_size).enumerate() {
-        let (index_bytes, path) =
-            (row[index_offset..].split_first_chunk_mut()).expect("a record has an index");
+impl<'a> RecordWriter<'a> {
+    /// `records` belong to `leaves`.
+    fn new(
+        leaves: &[TableLeaf],
+        records: &'a [(&'a TableLeaf, &'a Entry)],
+        last_seal: &Header,
+    ) -> Self {
+        let (first_position, receipt_siblings) =
+            (leaves[0].position, list_receipt_siblings(leaves));
+        let salt = Digest::from_value(
+            "shardnote 4 record salt",
+            &(first_position, last_seal.compute_digest()),
+        );
+        let level_counts = leaves.iter().map(|leaf| leaf.batch_levels.len());
+        let batch_level_count = level_counts.max().unwrap_or(0).saturating_sub(1);
+        let receipt_size = receipt_siblings.iter().map(Vec::len).max();
+        let header = TableHeader {
+            first_position,
+            end_position: first_position + leaves.len() as u64,
+            batch_level_count: batch_level_count as u8,
+            receipt_level_count: (receipt_size.unwrap_or(0) / LEVEL_SIZE) as u8,
+            depth: records.len().next_power_of_two().ilog2() as u8,
+            salt: Salt(salt.0.as_chunks().0[0]),
+            root: Node::default(),
+        };
+        let empty_nodes =
+            (0..batch_level_count).map(|level| get_empty_node(Domain::BatchNode, level).to_bytes());
+        let mut writer = Self {
+            header,
+            records,
+            receipt_siblings,
+            empty_nodes: empty_nodes.collect(),
+            levels: Vec::new(),
+        };
+        let hashes = (records.par_iter().enumerate().with_min_len(256)).map_init(
+            || vec![0; header.index_offset()],
+            |contents, (index, (_, entry))| {
+                writer.write_contents(index, contents);
+                header.salt.hash_leaf(index, &entry.key, contents)
+            },
+        );
+        writer.levels = build_levels(header.salt, hashes.collect());
+        writer.header.root = writer.levels.pop().expect("the last level is the root")[0];
+        writer
+    }
+
+    /// Overwrites `contents` with the record at `index`, up to its index.
+    fn write_contents(&self, index: usize, contents: &mut [u8]) {
+        let (header, (leaf, entry)) = (&self.header, self.records[index]);
+        let (body, rest) = contents.split_at_mut(BODY_SIZE);
+        let (batch_nodes, receipt_nodes) = rest.split_at_mut(header.receipt_offset() - BODY_SIZE);
+        body.copy_from_slice(&entry.body);
+        let batch_nodes: &mut [PoseidonNode] = batch_nodes.as_chunks_mut().0;
+        batch_nodes[0] = leaf.batch_levels[0][entry.output_index];
+        let levels = batch_nodes[1..].as_flattened_mut().chunks_mut(LEVEL_SIZE);
+        for (level, output) in levels.enumerate() {
+            let nodes = leaf.batch_levels.get(level).map_or(&[][..], Vec::as_slice);
+            let get_node = |index| *(nodes.get(index as usize)).unwrap_or(&self.empty_nodes[level]);
+            write_siblings(output, entry.output_index as u64 >> (2 * level), get_node);
+        }
+        for index in 0..entry.output_index % ARITY {
+            batch_nodes.swap(index, index + 1);
+        }
+        let siblings = &self.receipt_siblings[(leaf.position - header.first_position) as usize];
+        let (output, padding) = receipt_nodes.split_at_mut(siblings.len());
+        output.copy_from_slice(siblings);
+        padding.fill(0);
+    }
+
+    /// Overwrites `record` with the one at `index`.
+    fn write_record(&self, index: usize, record: &mut [u8]) {
+        let (contents, rest) = record.split_at_mut(self.header.index_offset());
+        self.write_contents(index, contents);
+        let (index_bytes, path) = rest.split_first_chunk_mut().expect("a record has an index");
         *index_bytes = (index as u16).to_le_bytes();
-        for (level, (sibling, nodes)) in path.as_chunks_mut().0.iter_mut().zip(&levels).enumerate()
-        {
+        let siblings = path.as_chunks_mut().0.iter_mut().zip(&self.levels);
+        for (level, (sibling, nodes)) in siblings.enumerate() {
             *sibling = nodes[(index >> level) ^ 1];
         }
     }
-    header
 }
 
 /// Returns the nodes of each level, from `leaves` to the root.
@@ -280,9 +356,79 @@ fn build_levels(salt: Salt, mut leaves: Vec<Node>) -> Vec<Vec<Node>> {
     let depth = leaves.len().ilog2() as usize;
     let mut levels = vec![leaves];
     for level in 1..=depth {
-        let pairs = levels[level - 1].chunks(2).enumerate();
+        let pairs = levels[level - 1]
+            .par_chunks(2)
+            .enumerate()
+            .with_min_len(1024);
         let nodes = pairs.map(|(index, pair)| salt.hash_node(level, index, pair.as_flattened()));
         levels.push(nodes.collect());
     }
     levels
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::{RngExt, SeedableRng};
+    use rand_chacha::ChaCha8Rng;
+    use shardnote_protocol::chain::ShardId;
+
+    use super::*;
+    use crate::{
+        records::format::SELECTION_SIZE,
+        testing::{IndexedBatch, SyntheticChains, create_output},
+    };
+
+    /// Some outputs have no record, so the runs of records and those of outputs are not aligned.
+    #[test]
+    fn rows_of_every_lookup_key_sum_to_its_record() {
+        let rng = &mut ChaCha8Rng::seed_from_u64(1);
+        for output_counts in [
+            &[1][..],
+            &[1; 70],
+            &[3, 1, 4],
+            &[5, 62, 1, 17, 1100, 2, 16, 64, 300],
+        ] {
+            let batches = Vec::from_iter(output_counts.iter().map(|&count| {
+                let outputs = (0..count).map(|_| create_output(None, rng));
+                let mut batch = IndexedBatch::new(outputs.collect());
+                batch.lookup_keys =
+                    Vec::from_iter((0..count).map(|index| (index % 13 != 2).then(|| rng.random())));
+                batch
+            }));
+            let shard_batches = Vec::from_iter(batches.iter().map(|batch| (ShardId(0), batch)));
+            let seal = SyntheticChains::default().build_seal(1, &shard_batches);
+            let (mut leaves, mut expected, mut selections) = (Vec::new(), Vec::new(), Vec::new());
+            for ((batch, decision), position) in batches.iter().zip(&seal.decisions).zip(0..) {
+                let sealed_batch = SealedBatch {
+                    decision,
+                    outputs: &batch.outputs,
+                    lookup_keys: &batch.lookup_keys,
+                    tree: Some(&batch.tree),
+                };
+                leaves.push(TableLeaf::new(&sealed_batch, 1, position));
+                for (output, key) in batch.outputs.iter().zip(&batch.lookup_keys) {
+                    let Some(key) = key else { continue };
+                    let mut selection = [0; SELECTION_SIZE];
+                    for row in derive_row_indexes(key) {
+                        selection[row / 8] ^= 1 << (row % 8);
+                    }
+                    selections.push(selection);
+                    expected.push((key, output, decision.leaf(), position));
+                }
+            }
+            let table = RecordTable::new(&leaves, &seal.header);
+            let sums = table.compute_sums(&Vec::from_iter(selections.iter().map(|row| &row[..])));
+            let sums = sums.chunks(table.header.record_size());
+            assert_eq!(sums.len(), expected.len());
+            for (sum, (key, output, leaf, position)) in sums.zip(expected) {
+                let record = table.header.open_record(0, key, sum).unwrap();
+                assert!(
+                    record.output.commitment == output.commitment
+                        && record.output.payee_ciphertext == output.payee_ciphertext
+                        && (record.leaf, record.leaf_path.position) == (leaf, position),
+                    "output_counts={output_counts:?} position={position}"
+                );
+            }
+        }
+    }
 }

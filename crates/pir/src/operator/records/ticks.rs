@@ -52,7 +52,6 @@ pub struct TableBuilder {
     interval: Option<(u64, usize)>,
     /// The leaves of the open tick. It is `None` until a seal is known to end a tick.
     leaves: Option<Vec<TableLeaf>>,
-    row_buffer: Vec<u8>,
 }
 
 impl PreparedSeal {
@@ -67,7 +66,6 @@ impl TableBuilder {
             interval_ms: (epoch_ms * INTERVAL_EPOCH_PERCENTAGE).div_ceil(100),
             interval: None,
             leaves: None,
-            row_buffer: Vec::new(),
         }
     }
 
@@ -108,17 +106,13 @@ impl TableBuilder {
         };
         leaves.extend(new_leaves);
         if earlier_count < QUIET_OUTPUT_COUNT {
-            prepared.tables = build_tables(&std::mem::take(leaves), header, &mut self.row_buffer);
+            prepared.tables = build_tables(&std::mem::take(leaves), header);
         }
         Some(prepared)
     }
 }
 
-fn build_tables(
-    mut leaves: &[TableLeaf],
-    last_seal: &Header,
-    buffer: &mut Vec<u8>,
-) -> Vec<Arc<RecordTable>> {
+fn build_tables(mut leaves: &[TableLeaf], last_seal: &Header) -> Vec<Arc<RecordTable>> {
     let mut tables = Vec::new();
     while !leaves.is_empty() {
         let mut entry_count = 0;
@@ -127,7 +121,7 @@ fn build_tables(
             entry_count <= MAX_RECORD_COUNT
         });
         let (table_leaves, rest) = leaves.split_at(fitting_leaves.count().max(1));
-        tables.push(RecordTable::new(table_leaves, last_seal, buffer).into());
+        tables.push(RecordTable::new(table_leaves, last_seal).into());
         leaves = rest;
     }
     tables
