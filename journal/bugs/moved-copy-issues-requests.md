@@ -9,4 +9,4 @@
 - Test: `device_that_has_not_synced_since_a_move_issues_nothing`, `wallet_without_a_gateway_still_gives_its_address`. A light server or web
   app that has synced learns of the move only by its next sync: `running_light_copy_issues_no_invoice_just_after_a_move` is expected to
   fail.
-- Cost: each `request` and `address` command of a light wallet costs a sync. `address` waits up to 30 s for silent gateways.
+- Cost: each `request` and `address` command of a light wallet cost a sync, which [a probe](request-downloads-the-tail.md) has replaced. `address` waits up to 30 s for silent gateways.

@@ -9,3 +9,5 @@
 - Test: `new_sale_sees_a_customer_who_has_paid_another_device`.
 - Cost: 3,840 more bytes in each such wait, and twice its slots in the operators' passes. A third payment of one payer under one key still
   waits for the next sync.
+- Later: the command [no longer syncs](request-downloads-the-tail.md), and only a wait that no sync follows
+  [keeps the second slot](../wallet-cpu.md#the-second-slot).

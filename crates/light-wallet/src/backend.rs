@@ -15,14 +15,13 @@ use futures::{
 };
 use shardnote_api::portable::BoxStream;
 use shardnote_protocol::{
-    address::Address,
     note::Nullifier,
     request::{PaymentUri, RequestKind},
     text::PaymentId,
     transaction::Transaction,
 };
 use shardnote_wallet_core::{
-    backend::{Backend, SyncProgress},
+    backend::{Backend, SyncProgress, WatchedRequest},
     context::Context,
     error::Result,
     fence::FenceSchedule,
@@ -275,9 +274,9 @@ impl LightBackend {
         Ok(())
     }
 
-    /// Stores the next payments to the request with `address`, or to any, and meanwhile follows the
+    /// Stores the next payments to `request`, or to any, and meanwhile follows the
     /// wallet's own transactions.
-    async fn poll_payments(&self, address: Option<Address>) -> Result<SyncState> {
+    async fn poll_payments(&self, request: Option<WatchedRequest>) -> Result<SyncState> {
         let (context, called_at) = (self.context(), self.monotonic_time());
         self.is_polling.store(true, Ordering::Relaxed);
         let mut waiter = self.waiter.lock().await;
@@ -289,7 +288,7 @@ impl LightBackend {
                 self.run_followers(Duration::MAX).await?;
             }
         };
-        let result = match select(pin!(waiter.poll_payments(address)), pin!(run_followers)).await {
+        let result = match select(pin!(waiter.poll_payments(request)), pin!(run_followers)).await {
             Either::Left((result, _)) | Either::Right((result, _)) => result,
         };
         if !matches!(result, Ok(PollEnd::Early)) {
@@ -393,15 +392,30 @@ impl Backend for LightBackend {
                 return self.sync_before_request().await.map(drop);
             }
             self.update_cursor().await?;
-            // Rule MOVE-3: only a sync shows a move, and a standing request is paid for years.
             let is_gap_exhausted = move |store: &Store| issue::is_gap_exhausted(store, kind);
-            if kind == RequestKind::Standing || self.context().read_store(is_gap_exhausted).await? {
-                match self.sync_since(self.monotonic_time()).await {
-                    Err(error) if !error.is_gateway_failure() => return Err(error),
-                    _ => {}
-                }
+            let result = match self.context().read_store(is_gap_exhausted).await? {
+                true => self.sync_since(self.monotonic_time()).await,
+                // Rule MOVE-3: a standing request is paid for years.
+                false if kind == RequestKind::Standing => self.look_for_move().await,
+                false => Ok(()),
+            };
+            match result {
+                Err(error) if error.is_gateway_failure() => Ok(()),
+                result => result,
             }
-            Ok(())
+        })
+    }
+
+    fn look_for_move(&self) -> BoxFuture<'_, Result<()>> {
+        Box::pin(async {
+            // A till has no head.
+            if self.context().account.till_key.is_some() {
+                return self.sync_before_request().await.map(drop);
+            }
+            match self.pool().may_have_unknown_head().await? {
+                true => self.sync_since(self.monotonic_time()).await,
+                false => Ok(()),
+            }
         })
     }
 
@@ -409,8 +423,8 @@ impl Backend for LightBackend {
         Box::pin(self.fence_schedule.run_beside(self.poll_payments(None)))
     }
 
-    fn poll_request(&self, address: Address) -> BoxFuture<'_, Result<SyncState>> {
-        Box::pin((self.fence_schedule).run_beside(self.poll_payments(Some(address))))
+    fn poll_request(&self, request: WatchedRequest) -> BoxFuture<'_, Result<SyncState>> {
+        Box::pin((self.fence_schedule).run_beside(self.poll_payments(Some(request))))
     }
 
     fn stop_polling(&self) {

@@ -7,7 +7,7 @@
 //! | `state`, `apply`, `issue`, `plan`, `payers`, `credit` | The rules over the store, within one transaction |
 //! | `operators`, `checkpoint` | Failover, timers and verified checkpoints |
 //! | `tables`, `blocks`, `epochs` | The sources of hits: queries, the tail and a scan |
-//! | `sync`, `wait`, `follow` | A complete sync, a wait for income, and an own payment |
+//! | `sync`, `head_probe`, `wait`, `follow` | A complete sync, a check for a move, a wait for income, and an own payment |
 //! | `claims` | Claim codes, each of which is a one-time light wallet |
 
 mod apply;
@@ -22,6 +22,7 @@ mod epochs;
 mod follow;
 mod funding;
 mod head;
+mod head_probe;
 mod hit;
 mod issue;
 mod keys;

@@ -29,6 +29,14 @@ pub struct SyncProgress {
     pub target_height: u64,
 }
 
+/// The request that a wait polls.
+#[derive(Clone, PartialEq, Eq)]
+pub struct WatchedRequest {
+    pub address: Address,
+    /// Whether the application syncs on a schedule, so that a payment which the polls miss is only late.
+    pub has_sync_schedule: bool,
+}
+
 /// One kind of wallet. Each future commits its progress as it goes, and may be dropped at any point.
 ///
 /// The two `poll_` methods are called in loops, so they wait also when they fail.
@@ -58,14 +66,19 @@ pub trait Backend: MaybeSendSync {
         self.sync()
     }
 
-    /// Moves the cursor to the newest block, from which a new request of `kind` takes its time, and
-    /// looks for another copy's move of the wallet.
+    /// Moves the cursor to the newest block, from which a new request of `kind` takes its time.
+    /// Only a light wallet's invoice omits [`Self::look_for_move`].
     fn prepare_request(&self, _kind: RequestKind) -> BoxFuture<'_, Result<()>> {
         self.prepare_spend()
     }
 
-    /// Like [`Self::poll_chain`], for a caller that waits only for the request with `address`.
-    fn poll_request(&self, _address: Address) -> BoxFuture<'_, Result<SyncState>> {
+    /// Rule MOVE-3: stores another copy's move of the wallet, if there is one.
+    fn look_for_move(&self) -> BoxFuture<'_, Result<()>> {
+        self.prepare_request(RequestKind::Standing)
+    }
+
+    /// Like [`Self::poll_chain`], for a caller that waits only for `request`.
+    fn poll_request(&self, _request: WatchedRequest) -> BoxFuture<'_, Result<SyncState>> {
         self.poll_chain()
     }
 

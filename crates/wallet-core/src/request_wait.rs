@@ -6,7 +6,7 @@ use std::time::Duration;
 use shardnote_protocol::{address::Address, text::PaymentId};
 
 use crate::{
-    backend::Backend,
+    backend::{Backend, WatchedRequest},
     context::Context,
     error::{Result, WalletError},
     requests::{RequestEntry, build_entry},
@@ -17,6 +17,8 @@ use crate::{
 pub(crate) enum WaitEnding {
     /// From what the polls have stored, which can lack a payment.
     LastPoll,
+    /// The same, in an application whose next scheduled sync finds that payment.
+    LastPollBeforeSync,
     Sync,
 }
 
@@ -50,13 +52,13 @@ impl<F: FnMut(&RequestEntry)> RequestWait<'_, F> {
     async fn poll_until(
         &mut self,
         backend: &dyn Backend,
-        address: Address,
+        request: WatchedRequest,
         deadline: Duration,
     ) -> Result<()> {
         let (clock, mut last_result) = (&self.context.clock, Ok(()));
         let polls = async {
             loop {
-                match backend.poll_request(address.clone()).await {
+                match backend.poll_request(request.clone()).await {
                     Err(error) if !error.is_gateway_failure() => return Err(error),
                     result => last_result = result.map(drop),
                 }
@@ -88,8 +90,12 @@ pub(crate) async fn wait_for_request(
         entry,
         on_change,
     };
+    let request = WatchedRequest {
+        address,
+        has_sync_schedule: ending == WaitEnding::LastPollBeforeSync,
+    };
     let read = async {
-        match wait.poll_until(backend, address, deadline).await {
+        match wait.poll_until(backend, request, deadline).await {
             Err(error) if !error.is_gateway_failure() => Err(error),
             _ if ending == WaitEnding::Sync => backend.sync().await.map(drop),
             result => result,

@@ -187,7 +187,7 @@ async fn sync_before_request(
 
 /// Rule MOVE-3. Without a gateway, only a stored move counts.
 pub(crate) async fn check_not_moved(context: &Context, backend: &dyn Backend) -> Result<()> {
-    let update = backend.prepare_request(RequestKind::Standing);
+    let update = backend.look_for_move();
     match (context.await_with_deadline(context.clock.monotonic_time(), update)).await {
         Err(error) if !error.is_gateway_failure() => Err(error),
         _ => context.read_store(|store| store.check_not_moved()).await,

@@ -147,7 +147,8 @@ impl WebWallet {
     #[wasm_bindgen(js_name = watchInvoice)]
     pub async fn watch_invoice(&self, id: &str, epoch_count: u32) -> Result<()> {
         let duration = self.context.get_epoch_duration(epoch_count);
-        let (watch, handle) = abortable(self.wallet.watch_request(id.parse()?, duration, |_| {}));
+        let watch = (self.wallet).watch_request_between_syncs(id.parse()?, duration, |_| {});
+        let (watch, handle) = abortable(watch);
         self.watch.set(Some(handle));
         watch.await.ok().transpose()?;
         Ok(())

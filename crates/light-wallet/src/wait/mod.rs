@@ -19,6 +19,7 @@ use std::{
 use futures::future::{Either, pending, select};
 use shardnote_protocol::address::Address;
 use shardnote_wallet_core::{
+    backend::WatchedRequest,
     error::Result,
     platform::BoxFuture,
     store::{Cursor, Store},
@@ -133,25 +134,25 @@ impl Waiter {
         self.listener.iter_mut().for_each(Listener::close_stream);
     }
 
-    /// Stores updates until the request with `address` may have changed. Without `address`, it returns
+    /// Stores updates until `request` may have changed. Without `request`, it returns
     /// after each update or about an epoch. Where records would leave a gap, it runs a complete sync.
-    pub async fn poll_payments(&mut self, address: Option<Address>) -> Result<PollEnd> {
+    pub async fn poll_payments(&mut self, request: Option<WatchedRequest>) -> Result<PollEnd> {
         let context = self.synchronizer.pool.context.clone();
         if context.clock.measure_since(self.last_poll_end)
             > context.get_epoch_duration(TIMEOUT_EPOCH_COUNT)
         {
             self.pause();
         }
-        let result = self.receive_or_sync(address).await;
+        let result = self.receive_or_sync(request).await;
         self.last_poll_end = context.clock.monotonic_time();
         result.inspect(|_| self.last_success_at = self.last_poll_end)
     }
 
-    async fn receive_or_sync(&mut self, address: Option<Address>) -> Result<PollEnd> {
+    async fn receive_or_sync(&mut self, request: Option<WatchedRequest>) -> Result<PollEnd> {
         let context = self.synchronizer.pool.context.clone();
         let position = context.read_store(|store| Ok(LightState::read(store)?.position));
         if matches!(position.await?, ReadPosition::Tables(_)) {
-            self.select_listener(address);
+            self.select_listener(request);
             if let Some(end) = self.receive_updates().await? {
                 return Ok(end);
             }
@@ -164,9 +165,10 @@ impl Waiter {
         Ok(PollEnd::Scheduled)
     }
 
-    /// Keeps the listener if it waits for `address`. A new one starts at the request's issuing, or else
+    /// Keeps the listener if it waits for `request`. A new one starts at the request's issuing, or else
     /// at the last sync.
-    fn select_listener(&mut self, address: Option<Address>) {
+    fn select_listener(&mut self, request: Option<WatchedRequest>) {
+        let address = request.as_ref().map(|request| request.address.clone());
         let (pool, mut origins) = (&self.synchronizer.pool, self.origins.lock_origins());
         if (self.listener.as_ref())
             .is_some_and(|listener| listener.target.address() == address.as_ref())
@@ -174,12 +176,13 @@ impl Waiter {
             return;
         }
         let new_request = (origins.request).take_if(|(other, _)| Some(&*other) == address.as_ref());
-        let (target, (started_at, cursor)) = match (new_request, origins.sync.clone()) {
-            (Some((address, cursor)), _) => {
+        let (target, (started_at, cursor)) = match (new_request.zip(request), origins.sync.clone())
+        {
+            (Some(((_, cursor), request)), _) => {
                 // A wait of 30 epochs ends before the first sync starts.
                 let (clock, delay) = (&pool.context.clock, pool.context.get_epoch_duration(1) / 2);
                 (
-                    WaitTarget::NewRequest(address),
+                    WaitTarget::NewRequest(request),
                     (clock.monotonic_time() + delay, cursor),
                 )
             }

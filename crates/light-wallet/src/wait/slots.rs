@@ -5,6 +5,7 @@ use std::ops::RangeInclusive;
 use shardnote_pir::MAX_SLOT_COUNT;
 use shardnote_protocol::{address::Address, request::MAX_INVOICE_DAY_COUNT};
 use shardnote_wallet_core::{
+    backend::WatchedRequest,
     error::Result,
     store::{Store, sql::Blob},
 };
@@ -25,8 +26,8 @@ pub(crate) enum WaitTarget {
     Wallet,
     /// The request with this address, whose tag key may have been paid before.
     Request(Address),
-    /// The request with this address, which this process has just issued.
-    NewRequest(Address),
+    /// A request that this process has just issued.
+    NewRequest(WatchedRequest),
 }
 
 impl WaitTarget {
@@ -34,7 +35,9 @@ impl WaitTarget {
     pub fn address(&self) -> Option<&Address> {
         match self {
             Self::Wallet => None,
-            Self::Request(address) | Self::NewRequest(address) => Some(address),
+            Self::Request(address) | Self::NewRequest(WatchedRequest { address, .. }) => {
+                Some(address)
+            }
         }
     }
 
@@ -48,15 +51,16 @@ impl WaitTarget {
         let slot_count = max_slot_count.min(match self {
             Self::Wallet => MAX_SLOT_COUNT,
             Self::Request(_) => 4,
+            Self::NewRequest(request) if request.has_sync_schedule => 1,
             // The payer's counter is 1 if it has paid another copy's invoice with the same tag key.
             Self::NewRequest(_) => 2,
         });
         let mut slots = Vec::new();
         for day in days.rev().take(MAX_SLOT_COUNT) {
             let search = read_search(store, day)?;
-            let keys = match self {
-                Self::Wallet => list_wallet_keys(store, &search, day, slot_count)?,
-                Self::Request(address) | Self::NewRequest(address) => store.sql.query_rows(
+            let keys = match self.address() {
+                None => list_wallet_keys(store, &search, day, slot_count)?,
+                Some(address) => store.sql.query_rows(
                     "SELECT key_id FROM light_request_keys WHERE address = ?1",
                     &[&Blob(address)],
                     |row| row.get_blob(0),

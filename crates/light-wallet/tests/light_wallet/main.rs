@@ -13,6 +13,7 @@ mod devices;
 mod expiries;
 mod gateway;
 mod harness;
+mod head_probes;
 mod ids;
 mod income;
 mod inheritance;

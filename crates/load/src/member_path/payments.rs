@@ -304,7 +304,7 @@ impl MemberPayments {
             }
         };
         let duration = Duration::from_millis(WAIT_MS);
-        let wait = wallet.watch_request(payee.id.clone(), duration, record_status);
+        let wait = wallet.watch_request_between_syncs(payee.id.clone(), duration, record_status);
         let wait = poll_paid_wait_on_timer(wait, duration, || paid_ms.get().is_some());
         let entry = wait.await?;
         progress.byte_count = Some(payee.session.byte_count());
