@@ -217,7 +217,8 @@ impl Ledger {
         }
     }
 
-    fn get_arrival_time(&self, chain: ChainId, height: u64) -> Option<Instant> {
+    /// Returns when a block that is still in memory has arrived.
+    pub fn get_arrival_time(&self, chain: ChainId, height: u64) -> Option<Instant> {
         let window = self.window.read().expect("no update panics");
         window.get_arrival_time(chain, height)
     }

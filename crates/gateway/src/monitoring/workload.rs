@@ -44,6 +44,7 @@ pub struct WorkloadMetrics {
     pub peer_answered: StageHistogram,
     pub updated: StageHistogram,
     pub record_slots: Gauge,
+    pub record_table_bytes: Gauge,
     pub record_streams: Counter,
     pub record_stream_ends: CauseCounters,
     pub record_refusals: CauseCounters,
@@ -162,6 +163,11 @@ impl WorkloadMetrics {
             "slots",
             "Slots of the open standing queries, as an entry gateway or as a peer",
             self.record_slots.clone(),
+        );
+        registry.register(
+            "table_bytes",
+            "Memory of the record tables that are kept",
+            self.record_table_bytes.clone(),
         );
         registry.register(
             "streams",

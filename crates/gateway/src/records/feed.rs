@@ -12,8 +12,9 @@ use crate::ledger::Ledger;
 /// A new builder starts this many seals before the newest. They end a tick, so that streams can start
 /// while the root is down.
 const REPLAYED_SEAL_COUNT: u64 = 8;
-/// No wallet waits for the tables of a chain's older blocks, so a feed that is further behind skips them.
-const MAX_BACKLOG_BLOCK_COUNT: u64 = 64;
+/// A feed that is further behind skips a chain's blocks, which expires every stream. At the peak they
+/// cover 51 s, which is longer than a stream lasts.
+const MAX_BACKLOG_BLOCK_COUNT: u64 = 512;
 
 pub(super) async fn follow_seals(ledger: Arc<Ledger>, state: Arc<RecordState>) -> Task {
     loop {
@@ -26,7 +27,8 @@ pub(super) async fn follow_seals(ledger: Arc<Ledger>, state: Arc<RecordState>) -
                 seal = ledger.wait_for_seal(epoch) => seal,
             };
             (state.metrics.sealed).observe_age(seal.status.proof.header.context.timestamp_ms);
-            let state = state.clone();
+            let (state, arrival_time) =
+                (state.clone(), ledger.get_arrival_time(ChainId::Root, epoch));
             let append_seal = move || {
                 let batches = seal.batches.iter().map(|(decision, batch)| SealedBatch {
                     decision,
@@ -36,7 +38,7 @@ pub(super) async fn follow_seals(ledger: Arc<Ledger>, state: Arc<RecordState>) -
                 });
                 let (header, statuses) = (&seal.status.proof.header, &seal.status.shards);
                 if let Some(seal) = builder.append_seal(header, statuses, batches) {
-                    state.append_seal(seal);
+                    state.append_seal(seal, arrival_time);
                 }
                 builder
             };

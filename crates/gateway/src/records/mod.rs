@@ -11,6 +11,7 @@ mod peers;
 mod schedule;
 
 use std::convert::Infallible;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, RwLock, RwLockReadGuard, RwLockWriteGuard};
 use std::time::Duration;
 
@@ -33,7 +34,7 @@ use shardnote_protocol::network::Network;
 use shardnote_protocol::operator::OperatorKey;
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use tonic::{Request, Response, Status};
 
 use self::cohorts::{CohortRunner, NewMember};
@@ -59,8 +60,11 @@ type Task = Result<Infallible, GatewayError>;
 /// The recent tables and checkpoints.
 struct RecordState {
     ledger: RwLock<RecentLedger>,
+    created_at: Instant,
     /// Changes with each seal that adds a table.
     table_end: watch::Sender<u64>,
+    /// From the arrival of the newest appended seal's root block until it was appended.
+    feed_delay_ms: AtomicU64,
     epoch: Duration,
     metrics: Arc<WorkloadMetrics>,
 }
@@ -97,14 +101,31 @@ impl RecordState {
         self.ledger.write().expect("no holder panics")
     }
 
-    fn append_seal(&self, seal: PreparedSeal) {
+    fn measure_age(&self) -> Duration {
+        self.created_at.elapsed()
+    }
+
+    /// Returns how long ago the root block has arrived whose table follows `answered_position`, or else
+    /// how long the newest one has taken.
+    fn measure_delay(&self, answered_position: u64) -> Duration {
+        let built_at = self.read_ledger().find_build_time(answered_position);
+        Duration::from_millis(self.feed_delay_ms.load(Ordering::Relaxed))
+            + built_at.map_or(Duration::ZERO, |time| self.measure_age() - time)
+    }
+
+    /// `arrival_time` is that of the root block, if it is known.
+    fn append_seal(&self, seal: PreparedSeal, arrival_time: Option<Instant>) {
         for table in seal.tables() {
             self.metrics.built.observe_age(table.seal_timestamp_ms());
         }
         let mut ledger = self.write_ledger();
-        ledger.append_seal(seal);
-        let end = ledger.get_table_end();
+        let _old_tables = ledger.append_seal(seal, self.measure_age());
+        let (end, byte_count) = (ledger.get_table_end(), ledger.count_table_bytes());
         drop(ledger);
+        self.metrics.record_table_bytes.set(byte_count as i64);
+        if let Some(time) = arrival_time {
+            (self.feed_delay_ms).store(time.elapsed().as_millis() as u64, Ordering::Relaxed);
+        }
         (self.table_end).send_if_modified(|old_end| std::mem::replace(old_end, end) != end);
     }
 }
@@ -145,6 +166,8 @@ impl RecordService {
         let state = Arc::new(RecordState {
             ledger: RwLock::new(RecentLedger::new(genesis.timing.epoch_ms)),
             table_end: watch::Sender::new(0),
+            feed_delay_ms: AtomicU64::new(0),
+            created_at: Instant::now(),
             epoch: Duration::from_millis(genesis.timing.epoch_ms),
             metrics: workers.metrics.clone(),
         });

@@ -54,7 +54,7 @@ impl CohortPeers {
         network: &Network,
         own_key: &OperatorKey,
         client_options: &ClientOptions,
-        (state, passes): (&RecordState, &PassQueue),
+        (state, passes): (&Arc<RecordState>, &PassQueue),
         tasks: &mut JoinSet<Task>,
     ) -> Arc<Self> {
         let operators = (network.list_public_operators())
@@ -68,9 +68,10 @@ impl CohortPeers {
             })
             .unzip();
         let mut tracker = PeerTracker::new(state.epoch, keys.into_iter());
+        let conditions = tracker.compute_conditions(0, Duration::ZERO, Duration::ZERO);
         let peers = Arc::new(Self {
             operators,
-            conditions: watch::Sender::new(tracker.compute_conditions(0, Duration::ZERO).into()),
+            conditions: watch::Sender::new(conditions.into()),
             tracker: Mutex::new(tracker),
             created_at: Instant::now(),
             epoch: state.epoch,
@@ -85,7 +86,11 @@ impl CohortPeers {
                 );
             }
         }
-        tasks.spawn(peers.clone().update_conditions(passes.clone()));
+        tasks.spawn(
+            peers
+                .clone()
+                .update_conditions(state.clone(), passes.clone()),
+        );
         peers
     }
 
@@ -147,7 +152,11 @@ impl CohortPeers {
         }
     }
 
-    async fn update_conditions(self: Arc<Self>, passes: PassQueue) -> Task {
+    async fn update_conditions(
+        self: Arc<Self>,
+        state: Arc<RecordState>,
+        passes: PassQueue,
+    ) -> Task {
         let interval = self.epoch / CHECKS_PER_EPOCH;
         loop {
             let started_at = Instant::now();
@@ -158,8 +167,8 @@ impl CohortPeers {
                 sleep(delay.min(self.epoch / 2)).await;
             }
             let own_position = passes.progress().answered_position;
-            let conditions =
-                (self.lock_tracker()).compute_conditions(own_position, self.created_at.elapsed());
+            let (own_delay, now) = (state.measure_delay(own_position), self.created_at.elapsed());
+            let conditions = (self.lock_tracker()).compute_conditions(own_position, own_delay, now);
             for ((operator, _), (_, statuses)) in self.operators.iter().zip(&conditions.operators) {
                 for condition in statuses.iter().map(|status| status.condition) {
                     if condition != Condition::Current {
@@ -167,9 +176,12 @@ impl CohortPeers {
                     }
                 }
             }
-            if *self.conditions() != conditions {
-                self.conditions.send_replace(conditions.into());
-            }
+            // Every stream of a cohort waits for a change of the statuses, and none for the allowance.
+            self.conditions.send_if_modified(|old| {
+                let is_changed = old.operators != conditions.operators;
+                *old = conditions.into();
+                is_changed
+            });
         }
     }
 

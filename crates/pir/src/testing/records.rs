@@ -46,6 +46,8 @@ pub struct MemoryCohort {
     checkpoint_streams: Vec<(usize, CheckpointStream, Duration)>,
     /// The index of an operator that is late, and the position after its newest table.
     pub late_operator: Option<(usize, u64)>,
+    /// How long the entry gateway claims to take from a seal to its answers.
+    pub entry_delay: Duration,
 }
 
 /// A batch with what a follower derives from it.
@@ -111,7 +113,8 @@ impl MemoryRecords {
             tree: Some(&batch.tree),
         });
         if let Some(seal) = self.builder.append_seal(header, statuses, batches) {
-            self.ledger.append_seal(seal);
+            let now = Duration::from_millis(header.context.timestamp_ms);
+            self.ledger.append_seal(seal, now);
         }
     }
 
@@ -130,6 +133,7 @@ impl MemoryRecords {
             .map(|index| (operators.identities()[index].public_key(), 1));
         MemoryCohort {
             late_operator: None,
+            entry_delay: Duration::ZERO,
             tracker: PeerTracker::new(self.epoch, peer_keys),
             cohort,
             entry_index,
@@ -228,7 +232,11 @@ impl MemoryCohort {
                 (self.tracker).accept_progress((peer_index, 0), Some(progress), now);
             }
         }
-        let conditions = (self.tracker).compute_conditions(get_table_end(self.entry_index), now);
+        let conditions = (self.tracker).compute_conditions(
+            get_table_end(self.entry_index),
+            self.entry_delay,
+            now,
+        );
         let mut replies = Vec::new();
         for (index, stream, due_at) in &mut self.checkpoint_streams {
             if now >= *due_at {

@@ -431,3 +431,54 @@ fn stream_cannot_start_before_the_kept_tables() {
         [(0, Ok(RecordReply::Expired))]
     );
 }
+
+/// A root's backlog of 45 s has about as many tables, which are built in 10 s.
+#[test]
+fn burst_of_tables_expires_no_recent_position() {
+    let mut world = World::new(10);
+    let (reader, batch) = (
+        world.chains.create_reader(HOME_SHARD),
+        [world.create_batch(1)],
+    );
+    let (key, output) = get_entry(&batch[0], 0);
+    (0..110).for_each(|_| world.seal_batches(90, &batch));
+    world.mint_seal();
+    let (mut wait, request) = world.create_wait(reader, vec![key]);
+    let mut cohort = world.start_cohort(vec![request]);
+    let update = world.take_update(&mut cohort);
+    assert_eq!(wait.read_outputs(update), [output; 110]);
+}
+
+#[test]
+fn member_that_is_behind_the_tables_gets_one_update_in_each_interval() {
+    let mut world = World::new(11);
+    let (_, mut cohort) = world.start_wait(vec![[7; 16]]);
+    world.take_replies(&mut cohort, 0);
+    let batch = [world.create_batch(1)];
+    (0..6).for_each(|_| world.seal_batches(EPOCH_MS, &batch));
+    world.mint_seal();
+    let answer_counts = (1..=6).map(|table_count| {
+        cohort.late_operator = Some((2, table_count));
+        match world.take_replies(&mut cohort, 100).pop() {
+            Some((_, Ok(RecordReply::Update(update)))) => update.answers.len(),
+            _ => 0,
+        }
+    });
+    assert_eq!(Vec::from_iter(answer_counts), [0, 0, 0, 4, 0, 2]);
+}
+
+/// The peer delivers nothing for 3 s, while the entry gateway is itself 4 s behind the root.
+#[test]
+fn late_entry_gateway_names_no_equally_late_peer() {
+    for (entry_delay_ms, expected) in [(0, true), (4000, false)] {
+        let mut world = World::new(12);
+        let (_, mut cohort) = world.start_wait(vec![[7; 16]]);
+        cohort.entry_delay = Duration::from_millis(entry_delay_ms);
+        cohort.late_operator = Some((2, 0));
+        let batch = [world.create_batch(1)];
+        world.seal_batches(EPOCH_MS, &batch);
+        let mut replies = (0..7).flat_map(|_| world.take_replies(&mut cohort, 500));
+        let is_named = replies.any(|(_, reply)| matches!(reply, Ok(RecordReply::PeerFailed(_))));
+        assert_eq!(is_named, expected, "entry_delay_ms={entry_delay_ms}");
+    }
+}

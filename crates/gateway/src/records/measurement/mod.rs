@@ -42,12 +42,15 @@ const PAYMENT_OFFSETS: Range<usize> = 40..50;
 /// One wallet in this many verifies its updates.
 const VERIFICATION_INTERVAL: usize = 16;
 const WINDOW_SEAL_COUNT: usize = 50;
+const BACKLOG_START_SEAL: usize = 200;
+/// A later record is late.
+const MAX_DELAY: Duration = Duration::from_secs(1);
 /// With faults, all processes of operator 0 are paused during these seals.
 const OUTAGE_SEALS: Range<usize> = 150..350;
-/// With faults, all processes of operator 1 get these seals [`LAG`] late.
+/// With further faults, all processes of operator 1 get these seals [`LAG`] late.
 const LAGGING_SEALS: Range<usize> = 200..280;
 const LAG: Duration = Duration::from_secs(2);
-/// With faults, one process of operator 2 is paused during these seals.
+/// With further faults, one process of operator 2 is paused during these seals.
 const PAUSE_SEALS: Range<usize> = 310..340;
 
 /// Returns the number in the environment variable `SHARDNOTE_WAIT_{name}`.
@@ -111,7 +114,7 @@ fn start_operators(
     workload: &Arc<Workload>,
     (files, options): (&TlsFiles, &ClientOptions),
     metrics: &Arc<WorkloadMetrics>,
-    has_faults: bool,
+    fault_level: usize,
 ) -> (Network, impl Sized + use<>) {
     let process_count = read_setting("PROCESSES", 2);
     let keys =
@@ -147,7 +150,7 @@ fn start_operators(
         let (state, (sender, seals)) = (service.state.clone(), mpsc::channel());
         let get_lag = move |seal_index| {
             LAG * u32::from(
-                has_faults && operator_index == 1 && LAGGING_SEALS.contains(&seal_index),
+                fault_level >= 2 && operator_index == 1 && LAGGING_SEALS.contains(&seal_index),
             )
         };
         let shared_workload = workload.clone();
@@ -168,9 +171,9 @@ fn start_operators(
         crate::config::add_network_options(&mut server_options, &network, Some(key));
         let router = Routes::new(RecordsServer::new(service)).into_axum_router();
         runtime.spawn(serve_router(listener, router, server_options));
-        if has_faults && operator_index == 0 {
+        if fault_level >= 1 && operator_index == 0 {
             schedule_pause(&runtime, workload, OUTAGE_SEALS);
-        } else if has_faults && process_index == 2 * process_count {
+        } else if fault_level >= 2 && process_index == 2 * process_count {
             schedule_pause(&runtime, workload, PAUSE_SEALS);
         }
         drop(guard);
@@ -227,37 +230,45 @@ fn print_delays(workload: &Workload, waits: &[(usize, Wallet)]) {
         let [p50, p99] =
             [50, 99].map(|percentage| paid_delays.get(delays.len() * percentage / 100));
         println!(
-            "second={} wait_count={} unpaid_count={} seal_to_record p50={p50:.2?} p99={p99:.2?}",
+            "second={} wait_count={} unpaid_count={} late_count={} seal_to_record p50={p50:.2?} p99={p99:.2?}",
             (SEAL_INTERVAL * (index * WINDOW_SEAL_COUNT) as u32).as_secs(),
             delays.len(),
             delays.len() - paid_delays.len(),
+            paid_delays.len() - paid_delays.partition_point(|&&delay| delay <= MAX_DELAY),
         );
     }
 }
 
 /// `SHARDNOTE_WAIT_RATE` is the number of new waits in a second, `SHARDNOTE_WAIT_SLOTS` that of each
 /// wait's slots, and `SHARDNOTE_WAIT_PROCESSES` that of each operator's processes.
-/// `SHARDNOTE_WAIT_FAULTS` enables faults.
+/// `SHARDNOTE_WAIT_FAULTS=1` pauses operator 0, and 2 adds further faults.
+/// `SHARDNOTE_WAIT_BACKLOG_SEALS` is the number of seals with 4.5 times the outputs.
 #[test]
 #[ignore = "a measurement that needs 6 cores and 20,000 file descriptors"]
 fn measure_wait_cost() {
     raise_descriptor_limit();
     let rate = read_setting("RATE", 100);
     let wait_count = rate * (SEAL_INTERVAL * START_SEALS.len() as u32).as_secs() as usize;
-    let has_faults = std::env::var("SHARDNOTE_WAIT_FAULTS").is_ok();
+    let fault_level = read_setting("FAULTS", 0);
+    let backlog_seals = BACKLOG_START_SEAL..BACKLOG_START_SEAL + read_setting("BACKLOG_SEALS", 0);
     let directory = tempfile::tempdir().unwrap();
-    let identity = rcgen::generate_simple_self_signed(["127.0.0.1".into()]).unwrap();
+    let key = rcgen::KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256).unwrap();
+    let parameters = rcgen::CertificateParams::new(["127.0.0.1".into()]).unwrap();
+    let certificate = parameters.self_signed(&key).unwrap();
     let files = TlsFiles {
         certificate_file: directory.path().join("certificate.pem"),
         key_file: directory.path().join("key.pem"),
     };
-    std::fs::write(&files.certificate_file, identity.cert.pem()).unwrap();
-    std::fs::write(&files.key_file, identity.signing_key.serialize_pem()).unwrap();
+    std::fs::write(&files.certificate_file, certificate.pem()).unwrap();
+    std::fs::write(&files.key_file, key.serialize_pem()).unwrap();
     let options = ClientOptions::from_ca_certificate_file(Some(&files.certificate_file)).unwrap();
-    let workload = Arc::new(Workload::generate(START_SEALS.end + WAIT_SEAL_COUNT));
+    let workload = Arc::new(Workload::generate(
+        START_SEALS.end + WAIT_SEAL_COUNT,
+        backlog_seals,
+    ));
     let (metrics, byte_counter) = (Arc::default(), ByteCounter::default());
     let (network, _processes) =
-        start_operators(&workload, (&files, &options), &metrics, has_faults);
+        start_operators(&workload, (&files, &options), &metrics, fault_level);
     let options = ClientOptions {
         tcp_byte_counter: Some(byte_counter.clone()),
         ..options

@@ -15,6 +15,7 @@ use super::{
     },
     recent::{CheckpointId, RecentLedger},
     shares::CohortShares,
+    ticks::INTERVAL_EPOCH_PERCENTAGE,
 };
 use crate::{
     messages::{PEER_COUNT, PeerFailure, SealedKey},
@@ -300,13 +301,14 @@ impl<T> Member<T> {
         let has_failed = |peer: &Source, key: &SealedKey| {
             let stalled_since =
                 own_time.map_or(peer.last_message_at, |time| time.max(peer.last_answer_at));
-            if peer.has_failed || is_older(stalled_since, STALL_EPOCH_PERCENTAGE) {
+            let is_stalled = |time| is_older(time + conditions.allowance, STALL_EPOCH_PERCENTAGE);
+            if peer.has_failed || is_stalled(stalled_since) {
                 return true;
             }
             if own_time.is_none() && !is_silent(peer) {
                 return false;
             }
-            let is_trickling = own_time.is_some_and(|time| is_older(time, STALL_EPOCH_PERCENTAGE));
+            let is_trickling = own_time.is_some_and(is_stalled);
             match conditions.get_condition(key) {
                 Condition::Down => is_silent(peer),
                 condition => {
@@ -325,16 +327,21 @@ impl<T> Member<T> {
         })
     }
 
-    /// Rule RECORD-4: an update is due once the shard has minted a table, or after a pause.
+    /// Rule RECORD-4: an update is due once the shard has minted a table, or after a pause. A member
+    /// that is behind the tables gets one for each interval, so a backlog does not multiply the messages.
     fn take_reply(
         &mut self,
         ledger: &RecentLedger,
         epoch: Duration,
         now: Duration,
     ) -> Option<RecordReply> {
-        let is_overdue = (self.last_reply_at)
-            .is_none_or(|time| now >= time + epoch * HEARTBEAT_EPOCH_PERCENTAGE / 100);
-        if !is_overdue && self.unminted_answers.is_empty() {
+        let has_paused = |percentage: u32| {
+            (self.last_reply_at).is_none_or(|time| now >= time + epoch * percentage / 100)
+        };
+        let is_overdue = has_paused(HEARTBEAT_EPOCH_PERCENTAGE);
+        let is_held = self.next_position < ledger.get_table_end()
+            && !has_paused(INTERVAL_EPOCH_PERCENTAGE as u32);
+        if !is_overdue && (self.unminted_answers.is_empty() || is_held) {
             return None;
         }
         let old = self.checkpoint;

@@ -3,7 +3,7 @@
 //! Each gateway reports its [`GatewayProgress`] whether or not it has queries. So a failure is known
 //! before a wallet names that operator, and a wallet is sent to another one only if that is better.
 
-use std::{collections::VecDeque, time::Duration};
+use std::{cmp::Reverse, collections::VecDeque, time::Duration};
 
 use crate::{
     messages::{PEER_COUNT, PublicKeyBytes, SealedKey},
@@ -23,9 +23,13 @@ pub(super) const BEHIND_EPOCH_PERCENTAGE: u32 = 150;
 pub(super) const STALL_EPOCH_PERCENTAGE: u32 = 250;
 /// For this many epochs, a gateway that was slow or late does not count as current.
 const RECOVERY_EPOCH_COUNT: u32 = 3;
+/// An entry gateway is not late with a delay of up to this percentage of an epoch.
+const USUAL_DELAY_EPOCH_PERCENTAGE: u32 = 20;
+/// An entry gateway allows its peers at most this many epochs for its own lateness.
+const MAX_ALLOWANCE_EPOCH_COUNT: u32 = 10;
 
 /// The state of a gateway, best first. Its *lag* is the time for which two operators have answered a
-/// table that it has not. One operator alone could lie.
+/// table that it has not, less [`PeerConditions::allowance`]. One operator alone could lie.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Condition {
     Current,
@@ -61,7 +65,11 @@ pub struct GatewayStatus {
 pub struct PeerConditions {
     /// The encryption key of each peer operator, and the status of each of its gateways.
     pub operators: Vec<(PublicKeyBytes, Vec<GatewayStatus>)>,
+    /// Whether the other operators could serve a wait much sooner without the entry gateway.
     pub is_entry_behind: bool,
+    /// How late the entry gateway itself is. A peer may be that much later before it counts as late,
+    /// because a backlog delays all operators, and moving their streams would delay them further.
+    pub allowance: Duration,
 }
 
 #[derive(Clone, Default)]
@@ -78,8 +86,36 @@ struct GatewayHistory {
 pub struct PeerTracker {
     epoch: Duration,
     operators: Vec<(PublicKeyBytes, Vec<GatewayHistory>)>,
-    /// The recent positions that two operators have answered, ascending, each with its first time.
-    milestones: VecDeque<(u64, Duration)>,
+    /// The positions that two operators have answered.
+    milestones: Milestones,
+    /// The positions that the 4 best of the other operators have answered, or all that are running.
+    group_milestones: Milestones,
+}
+
+/// Recent positions, ascending, each with the first time at which it was reached.
+#[derive(Default)]
+struct Milestones(VecDeque<(u64, Duration)>);
+
+impl Milestones {
+    /// Lags above `max_lag` become inexact.
+    fn record_position(&mut self, position: u64, max_lag: Duration, now: Duration) {
+        // The position falls when an operator fails, and after a recovery of the root.
+        let kept_count = self.0.partition_point(|(end, _)| *end < position);
+        let time = self.0.get(kept_count).map_or(now, |(_, time)| *time);
+        self.0.truncate(kept_count);
+        self.0.push_back((position, time));
+        while (self.0.get(1)).is_some_and(|(_, time)| now >= *time + max_lag) {
+            self.0.pop_front();
+        }
+    }
+
+    /// Returns for how long a position after `position` has been reached.
+    fn measure_lag(&self, position: u64, now: Duration) -> Duration {
+        let milestone = self
+            .0
+            .get(self.0.partition_point(|(end, _)| *end <= position));
+        milestone.map_or(Duration::ZERO, |(_, time)| now.saturating_sub(*time))
+    }
 }
 
 impl PeerTracker {
@@ -89,7 +125,8 @@ impl PeerTracker {
         Self {
             epoch,
             operators: operators.collect(),
-            milestones: VecDeque::new(),
+            milestones: Milestones::default(),
+            group_milestones: Milestones::default(),
         }
     }
 
@@ -110,28 +147,34 @@ impl PeerTracker {
         }
     }
 
-    /// The entry gateway itself has answered the tables before `own_position`. The lags are only as
-    /// exact as the interval between the calls.
-    pub fn compute_conditions(&mut self, own_position: u64, now: Duration) -> PeerConditions {
+    /// The entry gateway itself has answered the tables before `own_position`, and takes `own_delay`
+    /// from a root block to its answers. The lags are only as exact as the interval between the calls.
+    pub fn compute_conditions(
+        &mut self,
+        own_position: u64,
+        own_delay: Duration,
+        now: Duration,
+    ) -> PeerConditions {
         self.update_milestones(own_position, now);
         let (epoch, milestones) = (self.epoch, &self.milestones);
-        let measure_lag = |position| {
-            let mut unanswered = milestones.iter().filter(|(end, _)| *end > position);
-            (unanswered.next()).map_or(Duration::ZERO, |(_, time)| now.saturating_sub(*time))
-        };
+        let allowance = (own_delay.max(milestones.measure_lag(own_position, now)))
+            .saturating_sub(epoch * USUAL_DELAY_EPOCH_PERCENTAGE / 100)
+            .min(epoch * MAX_ALLOWANCE_EPOCH_COUNT);
         let operators = self.operators.iter_mut().map(|(key, gateways)| {
             let statuses = gateways.iter_mut().map(|history| GatewayStatus {
                 is_full: history.progress.is_full,
                 condition: {
-                    let lag = measure_lag(history.progress.answered_position);
-                    history.update_condition(lag, epoch, now)
+                    let lag = milestones.measure_lag(history.progress.answered_position, now);
+                    history.update_condition(lag.saturating_sub(allowance), epoch, now)
                 },
             });
             (*key, statuses.collect())
         });
         PeerConditions {
             operators: operators.collect(),
-            is_entry_behind: measure_lag(own_position) >= epoch * BEHIND_EPOCH_PERCENTAGE / 100,
+            is_entry_behind: self.group_milestones.measure_lag(own_position, now)
+                >= epoch * BEHIND_EPOCH_PERCENTAGE / 100,
+            allowance,
         }
     }
 
@@ -140,18 +183,21 @@ impl PeerTracker {
             let running = (gateways.iter()).filter(|history| !history.is_down(self.epoch, now));
             (running.map(|history| history.progress.answered_position)).max()
         });
-        let mut positions = Vec::from_iter(positions.chain([own_position]));
-        positions.sort_unstable();
-        let position = positions[positions.len().saturating_sub(2)];
-        // The position falls when an operator fails, and after a recovery of the root.
-        let kept_count = self.milestones.partition_point(|(end, _)| *end < position);
-        let time = (self.milestones.get(kept_count)).map_or(now, |(_, time)| *time);
-        self.milestones.truncate(kept_count);
-        self.milestones.push_back((position, time));
-        let max_lag = self.epoch * BEHIND_EPOCH_PERCENTAGE / 100;
-        while (self.milestones.get(1)).is_some_and(|(_, time)| now >= *time + max_lag) {
-            self.milestones.pop_front();
-        }
+        let mut positions = Vec::from_iter(positions);
+        positions.sort_unstable_by_key(|&position| Reverse(position));
+        positions.truncate(1 + PEER_COUNT);
+        let (position, group_position) = match positions[..] {
+            [] => (own_position, own_position),
+            [best] => (own_position.min(best), own_position),
+            [best, second, ..] => (
+                own_position.clamp(second, best),
+                positions[positions.len() - 1],
+            ),
+        };
+        let max_lag =
+            self.epoch * (MAX_ALLOWANCE_EPOCH_COUNT * 100 + BEHIND_EPOCH_PERCENTAGE) / 100;
+        self.milestones.record_position(position, max_lag, now);
+        (self.group_milestones).record_position(group_position, max_lag, now);
     }
 }
 
@@ -287,7 +333,7 @@ mod tests {
                     tracker.accept_progress((index, 0), Some(progress), now);
                 }
             }
-            tracker.compute_conditions(time_ms, now)
+            tracker.compute_conditions(time_ms, Duration::ZERO, now)
         });
         results.last().unwrap()
     }
@@ -318,6 +364,40 @@ mod tests {
         }
     }
 
+    /// Each row has the delays of the entry gateway and of its peers, in ms after the root's blocks.
+    #[test]
+    fn backlog_that_delays_the_entry_gateway_equally_fails_nobody() {
+        for (own_delay_ms, peer_delays_ms, expected_late_count, expected_behind) in [
+            (4000, [2000, 2000, 4000, 5000], 0, false),
+            (4000, [4000, 4000, 5000, 6000], 0, false),
+            (4000, [4000, 4000, 4000, 9000], 1, false),
+            (100, [100, 100, 100, 1000], 1, false),
+            (4000, [100, 100, 100, 2000], 0, true),
+        ] {
+            let mut tracker = PeerTracker::new(EPOCH, (0..4).map(|index| ([index; 32], 1)));
+            let results = (10_000..=25_000).step_by(100).map(|time_ms| {
+                let now = Duration::from_millis(time_ms);
+                for (index, delay_ms) in peer_delays_ms.into_iter().enumerate() {
+                    let progress = GatewayProgress {
+                        answered_position: time_ms - delay_ms,
+                        is_full: false,
+                    };
+                    tracker.accept_progress((index, 0), Some(progress), now);
+                }
+                let own_delay = Duration::from_millis(own_delay_ms);
+                tracker.compute_conditions(time_ms - own_delay_ms, own_delay, now)
+            });
+            let conditions = results.last().unwrap();
+            let late_operators =
+                (conditions.operators.iter()).filter(|(_, gateways)| gateways[0].condition > Slow);
+            assert_eq!(
+                (late_operators.count(), conditions.is_entry_behind),
+                (expected_late_count, expected_behind),
+                "own_delay_ms={own_delay_ms} peer_delays_ms={peer_delays_ms:?}"
+            );
+        }
+    }
+
     #[test]
     fn new_query_is_redirected_only_to_a_better_operator() {
         let peers = [0, 1, 2].map(|index| SealedKey {
@@ -342,6 +422,7 @@ mod tests {
             let conditions = PeerConditions {
                 operators: operators.collect(),
                 is_entry_behind: false,
+                allowance: Duration::ZERO,
             };
             assert_eq!(
                 conditions.check_admission(&peers),

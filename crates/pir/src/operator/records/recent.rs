@@ -3,6 +3,7 @@
 use std::{
     collections::{BTreeMap, VecDeque},
     sync::Arc,
+    time::Duration,
 };
 
 use shardnote_protocol::{
@@ -18,14 +19,19 @@ use crate::{
     records::messages::{RecordRequest, RecordUpdate, TableAnswer},
 };
 
-/// 16 s at the peak. A wallet may try several operators for 1.5 s each, and after that time it needs a
-/// complete sync, which costs more than its whole wait.
-const MAX_TABLE_BYTE_COUNT: usize = 768 << 20;
-const MAX_TABLE_COUNT: usize = 128;
+/// A table is kept for this many epochs after it was built, however many follow it in a root's backlog.
+/// A wallet may try several operators for 1.5 epochs each, and without the table it needs a complete
+/// sync, which costs more than its whole wait.
+const RETENTION_EPOCH_COUNT: u32 = 20;
+/// The tables of 20 s at 5.5 times the peak.
+const MAX_TABLE_BYTE_COUNT: usize = 1536 << 20;
+/// An older table is kept while the tables from it on are within both of these limits.
+const MAX_OLD_TABLE_BYTE_COUNT: usize = 256 << 20;
+const MAX_OLD_TABLE_COUNT: usize = 128;
 /// An entry gateway starts a stream only within the newest tables, this percentage of the limits. Its
 /// peers may be ahead of it.
 const ENTRY_PERCENTAGE: usize = 80;
-const MAX_RECEIPT_LEAF_COUNT: u64 = 1 << 16;
+const MAX_RECEIPT_LEAF_COUNT: u64 = 1 << 18;
 const MAX_LOCAL_LEAF_COUNT: u64 = 1 << 12;
 /// The blocks of a shard that wait for the seal that they have minted.
 const MAX_WAITING_BLOCK_COUNT: usize = 64;
@@ -39,6 +45,10 @@ pub struct RecentLedger {
     /// Consecutive, the first from `first_table_position`.
     tables: VecDeque<Arc<RecordTable>>,
     first_table_position: u64,
+    /// Of each table.
+    build_times: VecDeque<Duration>,
+    /// The first table at which an entry gateway starts a stream.
+    first_entry_index: usize,
     /// By epoch.
     statuses: BTreeMap<u64, Vec<ShardStatus>>,
     shards: BTreeMap<ShardId, RecentShard>,
@@ -64,17 +74,21 @@ impl RecentLedger {
             receipt_nodes: None,
             tables: VecDeque::new(),
             first_table_position: 0,
+            build_times: VecDeque::new(),
+            first_entry_index: 0,
             statuses: BTreeMap::new(),
             shards: BTreeMap::new(),
         }
     }
 
-    /// Appends `seal`. If it is that of a new builder, the earlier tables are dropped.
-    pub fn append_seal(&mut self, seal: PreparedSeal) {
+    /// Appends `seal`. If it is that of a new builder, the earlier tables are dropped. Returns the
+    /// tables that are no longer kept, so that the caller can free them without its lock.
+    pub fn append_seal(&mut self, seal: PreparedSeal, now: Duration) -> Vec<Arc<RecordTable>> {
         let nodes = match &mut self.receipt_nodes {
             Some(nodes) if !seal.is_first && nodes.positions().end == seal.first_position => nodes,
             nodes => {
                 (self.tables, self.first_table_position) = (VecDeque::new(), seal.first_position);
+                self.build_times.clear();
                 nodes.insert(RecentNodes::new(
                     seal.first_position,
                     MAX_RECEIPT_LEAF_COUNT,
@@ -83,14 +97,20 @@ impl RecentLedger {
         };
         (seal.leaf_hashes.into_iter()).for_each(|leaf_hash| nodes.append_leaf(leaf_hash));
         self.tables.extend(seal.tables);
-        for _ in self.count_newest_tables(100)..self.tables.len() {
-            self.first_table_position = self.tables[0].end_position();
-            self.tables.pop_front();
+        self.build_times.resize(self.tables.len(), now);
+        let old_count = self.tables.len() - self.count_newest_tables(100, now);
+        let old_tables = Vec::from_iter(self.tables.drain(..old_count));
+        self.build_times.drain(..old_count);
+        if let Some(table) = old_tables.last() {
+            self.first_table_position = table.end_position();
         }
+        self.first_entry_index =
+            self.tables.len() - self.count_newest_tables(ENTRY_PERCENTAGE, now);
         self.statuses.insert(seal.epoch, seal.statuses);
         if self.statuses.len() > MAX_STATUS_SEAL_COUNT {
             self.statuses.pop_first();
         }
+        old_tables
     }
 
     /// Appends a block of a shard. After a gap in its batches, streams start only from this block.
@@ -135,6 +155,16 @@ impl RecentLedger {
         Ok(self.tables.get(self.count_tables_before(position)).cloned())
     }
 
+    /// Returns when the first table that ends after `position` was built.
+    pub fn find_build_time(&self, position: u64) -> Option<Duration> {
+        (self.build_times.get(self.count_tables_before(position))).copied()
+    }
+
+    /// Returns the size of all tables.
+    pub fn count_table_bytes(&self) -> usize {
+        self.tables.iter().map(|table| table.byte_count()).sum()
+    }
+
     /// Returns the timestamp of the last seal of the table of `answer`, if that table is kept.
     pub fn find_seal_time(&self, answer: &TableAnswer) -> Option<u64> {
         let table = (self.tables).get(self.count_tables_before(answer.header.first_position))?;
@@ -149,9 +179,8 @@ impl RecentLedger {
     /// Tells whether the ledger has the tables and the nodes after the start of `request`.
     pub fn can_start_stream(&self, request: &RecordRequest) -> bool {
         let position = request.next_position;
-        let old_table_count = self.tables.len() - self.count_newest_tables(ENTRY_PERCENTAGE);
         position >= self.first_table_position
-            && self.count_tables_before(position) >= old_table_count
+            && self.count_tables_before(position) >= self.first_entry_index
             && self.get_nodes(request.shard, request.counts).is_some()
     }
 
@@ -235,12 +264,20 @@ impl RecentLedger {
     }
 
     /// Returns how many of the newest tables fit `percentage` of the limits.
-    fn count_newest_tables(&self, percentage: usize) -> usize {
+    fn count_newest_tables(&self, percentage: usize, now: Duration) -> usize {
+        let scale = |limit: usize| (limit as u64 * percentage as u64 / 100) as usize;
+        let retention = Duration::from_millis(self.epoch_ms) * RETENTION_EPOCH_COUNT;
         let mut byte_count = 0;
-        let tables = (self.tables.iter().rev()).take(MAX_TABLE_COUNT * percentage / 100);
-        let fitting_tables = tables.take_while(|table| {
+        let tables = self.tables.iter().zip(&self.build_times).rev().enumerate();
+        let fitting_tables = tables.take_while(|&(newer_count, (table, &built_at))| {
             byte_count += table.byte_count();
-            byte_count <= MAX_TABLE_BYTE_COUNT / 100 * percentage
+            match now < built_at + retention * percentage as u32 / 100 {
+                true => byte_count <= scale(MAX_TABLE_BYTE_COUNT),
+                false => {
+                    byte_count <= scale(MAX_OLD_TABLE_BYTE_COUNT)
+                        && newer_count < scale(MAX_OLD_TABLE_COUNT)
+                }
+            }
         });
         fitting_tables.count()
     }

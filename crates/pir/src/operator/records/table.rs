@@ -368,6 +368,8 @@ fn build_levels(salt: Salt, mut leaves: Vec<Node>) -> Vec<Vec<Node>> {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Instant;
+
     use rand::{RngExt, SeedableRng};
     use rand_chacha::ChaCha8Rng;
     use shardnote_protocol::chain::ShardId;
@@ -375,10 +377,36 @@ mod tests {
     use super::*;
     use crate::{
         records::format::SELECTION_SIZE,
-        testing::{IndexedBatch, SyntheticChains, create_output},
+        testing::{IndexedBatch, SyntheticChains, SyntheticSeal, create_output},
     };
 
     /// Some outputs have no record, so the runs of records and those of outputs are not aligned.
+    fn create_leaves(
+        output_counts: &[usize],
+        rng: &mut ChaCha8Rng,
+    ) -> (Vec<TableLeaf>, SyntheticSeal, Vec<IndexedBatch>) {
+        let batches = Vec::from_iter(output_counts.iter().map(|&count| {
+            let outputs = (0..count).map(|_| create_output(None, rng));
+            let mut batch = IndexedBatch::new(outputs.collect());
+            batch.lookup_keys =
+                Vec::from_iter((0..count).map(|index| (index % 97 != 2).then(|| rng.random())));
+            batch
+        }));
+        let shard_batches = Vec::from_iter(batches.iter().map(|batch| (ShardId(0), batch)));
+        let seal = SyntheticChains::default().build_seal(1, &shard_batches);
+        let leaves =
+            (batches.iter().zip(&seal.decisions).zip(0..)).map(|((batch, decision), position)| {
+                let batch = SealedBatch {
+                    decision,
+                    outputs: &batch.outputs,
+                    lookup_keys: &batch.lookup_keys,
+                    tree: Some(&batch.tree),
+                };
+                TableLeaf::new(&batch, 1, position)
+            });
+        (leaves.collect(), seal, batches)
+    }
+
     #[test]
     fn rows_of_every_lookup_key_sum_to_its_record() {
         let rng = &mut ChaCha8Rng::seed_from_u64(1);
@@ -388,24 +416,9 @@ mod tests {
             &[3, 1, 4],
             &[5, 62, 1, 17, 1100, 2, 16, 64, 300],
         ] {
-            let batches = Vec::from_iter(output_counts.iter().map(|&count| {
-                let outputs = (0..count).map(|_| create_output(None, rng));
-                let mut batch = IndexedBatch::new(outputs.collect());
-                batch.lookup_keys =
-                    Vec::from_iter((0..count).map(|index| (index % 13 != 2).then(|| rng.random())));
-                batch
-            }));
-            let shard_batches = Vec::from_iter(batches.iter().map(|batch| (ShardId(0), batch)));
-            let seal = SyntheticChains::default().build_seal(1, &shard_batches);
-            let (mut leaves, mut expected, mut selections) = (Vec::new(), Vec::new(), Vec::new());
+            let (leaves, seal, batches) = create_leaves(output_counts, rng);
+            let (mut expected, mut selections) = (Vec::new(), Vec::new());
             for ((batch, decision), position) in batches.iter().zip(&seal.decisions).zip(0..) {
-                let sealed_batch = SealedBatch {
-                    decision,
-                    outputs: &batch.outputs,
-                    lookup_keys: &batch.lookup_keys,
-                    tree: Some(&batch.tree),
-                };
-                leaves.push(TableLeaf::new(&sealed_batch, 1, position));
                 for (output, key) in batch.outputs.iter().zip(&batch.lookup_keys) {
                     let Some(key) = key else { continue };
                     let mut selection = [0; SELECTION_SIZE];
@@ -429,6 +442,31 @@ mod tests {
                     "output_counts={output_counts:?} position={position}"
                 );
             }
+        }
+    }
+
+    /// Prints the time to build a table of the peak, and that of one selection in passes of each size.
+    #[test]
+    #[ignore = "a measurement"]
+    fn measure_record_pass() {
+        let rng = &mut ChaCha8Rng::seed_from_u64(2);
+        let (leaves, seal, _) = create_leaves(&[62; 256], rng);
+        let start_time = Instant::now();
+        let tables = [(); 8].map(|()| RecordTable::new(&leaves, &seal.header));
+        let (build_time, byte_count) = (start_time.elapsed() / 8, tables[0].byte_count());
+        println!("build_time={build_time:.1?} byte_count={byte_count}");
+        let selections: Vec<Box<[u8; SELECTION_SIZE]>> =
+            Vec::from_iter((0..1 << 16).map(|_| Box::new(rng.random())));
+        let selections = Vec::from_iter(selections.iter().map(|selection| &selection[..]));
+        for pass_size in [16, 128, 512, 1024] {
+            let start_time = Instant::now();
+            let passes = selections.chunks(pass_size).take(256);
+            let passes = passes.zip(tables.iter().cycle());
+            let byte_count: usize =
+                (passes.map(|(pass, table)| table.compute_sums(pass).len())).sum();
+            let selection_count = byte_count / tables[0].header.record_size();
+            let selection_time = start_time.elapsed() / selection_count as u32;
+            println!("pass_size={pass_size} selection_time={selection_time:.2?}");
         }
     }
 }

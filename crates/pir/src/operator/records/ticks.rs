@@ -18,7 +18,7 @@ use super::table::{MAX_RECORD_COUNT, RecordTable, TableLeaf};
 
 /// Ledger time is divided into *intervals* of this percentage of an epoch. Under load a wait receives
 /// one update in each, so it sets both the bytes and the delay of a wait.
-const INTERVAL_EPOCH_PERCENTAGE: u64 = 40;
+pub(super) const INTERVAL_EPOCH_PERCENTAGE: u64 = 40;
 /// Until the seals of an interval have this many outputs, each of them ends a tick. On a quiet
 /// ledger, the next seal can be a whole epoch away.
 const QUIET_OUTPUT_COUNT: usize = 8;
