@@ -25,6 +25,9 @@ const STARTS_PER_EPOCH: u32 = 4;
 const TIMEOUT_CHECKS_PER_EPOCH: u32 = 10;
 /// How often in an epoch a cohort that holds answers checks whether their shards have minted them.
 const MINT_CHECKS_PER_EPOCH: u32 = 100;
+/// Each cohort draws how long it stays at a late peer, up to this percentage of an epoch. A silent peer
+/// is down by then.
+const MAX_MOVE_DELAY_EPOCH_PERCENTAGE: u32 = 65;
 
 type ReplySender = mpsc::Sender<Result<Payload, ApiError>>;
 
@@ -115,7 +118,8 @@ impl CohortRunner {
                 )
             })
             .unzip();
-        let (mut cohort, sources) = Cohort::new(requests, slot_count, epoch);
+        let move_delay = (epoch * MAX_MOVE_DELAY_EPOCH_PERCENTAGE / 100).mul_f64(rand::random());
+        let (mut cohort, sources) = Cohort::new(requests, slot_count, epoch, move_delay);
         let mut messages = self.open_sources(sources);
         while cohort.member_count() > 0 && started_at.elapsed() < epoch * MAX_STREAM_EPOCH_COUNT {
             if let Some(sources) = cohort.replace_sparse_sources(started_at.elapsed()) {

@@ -65,6 +65,9 @@ struct RecordState {
     table_end: watch::Sender<u64>,
     /// From the arrival of the newest appended seal's root block until it was appended.
     feed_delay_ms: AtomicU64,
+    /// The greatest sum of the time of a pass that catches up and the age of one of its streams. What
+    /// of it lies in the future is the recent delay of such streams.
+    catch_up_deadline_ms: AtomicU64,
     epoch: Duration,
     metrics: Arc<WorkloadMetrics>,
 }
@@ -105,12 +108,23 @@ impl RecordState {
         self.created_at.elapsed()
     }
 
-    /// Returns how long ago the root block has arrived whose table follows `answered_position`, or else
-    /// how long the newest one has taken.
+    /// Returns how long the root block of the table after `answered_position` has waited, or else that
+    /// of the newest seal; or how long the streams that catch up have waited, if that is longer.
     fn measure_delay(&self, answered_position: u64) -> Duration {
-        let built_at = self.read_ledger().find_build_time(answered_position);
-        Duration::from_millis(self.feed_delay_ms.load(Ordering::Relaxed))
-            + built_at.map_or(Duration::ZERO, |time| self.measure_age() - time)
+        let read_time =
+            |time_ms: &AtomicU64| Duration::from_millis(time_ms.load(Ordering::Relaxed));
+        let (built_at, now) = (
+            self.read_ledger().find_build_time(answered_position),
+            self.measure_age(),
+        );
+        (read_time(&self.feed_delay_ms) + (now - built_at.unwrap_or(now)))
+            .max(read_time(&self.catch_up_deadline_ms).saturating_sub(now))
+    }
+
+    /// Records that a stream is still catching up after `delay`.
+    fn record_catch_up_delay(&self, delay: Duration) {
+        let deadline_ms = (self.measure_age() + delay).as_millis() as u64;
+        (self.catch_up_deadline_ms).fetch_max(deadline_ms, Ordering::Relaxed);
     }
 
     /// `arrival_time` is that of the root block, if it is known.
@@ -167,6 +181,7 @@ impl RecordService {
             ledger: RwLock::new(RecentLedger::new(genesis.timing.epoch_ms)),
             table_end: watch::Sender::new(0),
             feed_delay_ms: AtomicU64::new(0),
+            catch_up_deadline_ms: AtomicU64::new(0),
             created_at: Instant::now(),
             epoch: Duration::from_millis(genesis.timing.epoch_ms),
             metrics: workers.metrics.clone(),

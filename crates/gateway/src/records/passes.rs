@@ -40,6 +40,7 @@ pub struct PassQueue {
 struct StreamCursor {
     position: u64,
     slot_count: usize,
+    created_at: Instant,
     /// The stream owns them, so that they are freed with its slots.
     shares: Weak<CohortShares>,
     answers: mpsc::Sender<Result<Delivery, ApiError>>,
@@ -110,6 +111,7 @@ impl PassQueue {
         let add_cursor = move |position| {
             drop(new_cursors.send(StreamCursor {
                 position,
+                created_at: Instant::now(),
                 slot_count: shares.total_slot_count(),
                 shares: Arc::downgrade(&shares),
                 answers: sender.clone(),
@@ -226,6 +228,8 @@ fn run_pass(
     let cursors = (cursors.into_iter().zip(answers)).filter_map(|(mut cursor, answer)| {
         if is_live {
             metrics.answered.observe_age(table.seal_timestamp_ms());
+        } else {
+            records.record_catch_up_delay(cursor.created_at.elapsed());
         }
         let is_last = cursor.answers.capacity() == 1;
         (cursor.answers.try_send(Ok(Delivery { answer, is_last }))).ok()?;

@@ -7,11 +7,11 @@
 
 use std::collections::BTreeMap;
 
-/// A pass takes further streams until it has this many slots.
+/// A pass has at most this many slots, which the kernel takes 512 at a time.
 const PASS_SLOT_COUNT: usize = 1024;
 /// A stream that is more tables behind is old.
 const MAX_RECENT_TABLE_COUNT: usize = 3;
-/// Reading a table costs as much as 200 slots. So the next sweep waits for one call of
+/// Reading a table costs as much as 120 slots. So the next sweep waits for one call of
 /// [`PassSchedule::start_sweeps`] for this many passes of the last one, and for at most 3.
 const PASSES_PER_START: usize = 10;
 const MAX_PASS_DEBT: usize = 3 * PASSES_PER_START;
@@ -20,6 +20,7 @@ const MAX_PASS_DEBT: usize = 3 * PASSES_PER_START;
 pub trait Cursor {
     /// A leaf of its next table.
     fn position(&self) -> u64;
+    /// At most [`PASS_SLOT_COUNT`].
     fn slot_count(&self) -> usize;
 }
 
@@ -159,13 +160,13 @@ impl<T: Cursor> ClassQueue<T> {
             }
         }
         let (mut cursors, mut slot_count) = (Vec::new(), 0);
-        while slot_count < PASS_SLOT_COUNT
-            && let Some(mut entry) = self
-                .cursors
-                .first_entry()
-                .filter(|entry| *entry.key() < end || *entry.key() == position)
+        while let Some(mut entry) = self
+            .cursors
+            .first_entry()
+            .filter(|entry| *entry.key() < end || *entry.key() == position)
+            && let Some(cursor) = (entry.get_mut())
+                .pop_if(|cursor| slot_count + cursor.slot_count() <= PASS_SLOT_COUNT)
         {
-            let cursor = entry.get_mut().pop().expect("no entry is empty");
             if entry.get().is_empty() {
                 entry.remove();
             }

@@ -31,6 +31,8 @@ use crate::{
 pub struct MemoryRecords {
     builder: TableBuilder,
     pub ledger: RecentLedger,
+    /// That of new cohorts.
+    pub move_delay: Duration,
     epoch: Duration,
 }
 
@@ -95,6 +97,7 @@ impl MemoryRecords {
         Self {
             builder: TableBuilder::new(epoch_ms),
             ledger: RecentLedger::new(epoch_ms),
+            move_delay: Duration::ZERO,
             epoch: Duration::from_millis(epoch_ms),
         }
     }
@@ -128,7 +131,7 @@ impl MemoryRecords {
         let slot_count = requests[0].count_slots().expect("the request is valid");
         let (requests, expired): (Vec<_>, Vec<_>) = (requests.into_iter().zip(0..))
             .partition(|(request, _)| self.ledger.can_start_stream(request));
-        let (cohort, sources) = Cohort::new(requests, slot_count, self.epoch);
+        let (cohort, sources) = Cohort::new(requests, slot_count, self.epoch, self.move_delay);
         let peer_keys = list_peer_indexes(operators, entry_index)
             .map(|index| (operators.identities()[index].public_key(), 1));
         MemoryCohort {

@@ -45,12 +45,12 @@ const WINDOW_SEAL_COUNT: usize = 50;
 const BACKLOG_START_SEAL: usize = 200;
 /// A later record is late.
 const MAX_DELAY: Duration = Duration::from_secs(1);
-/// With faults, all processes of operator 0 are paused during these seals.
-const OUTAGE_SEALS: Range<usize> = 150..350;
-/// With further faults, all processes of operator 1 get these seals [`LAG`] late.
+/// In an outage, all processes of operator 0 are paused from this seal on.
+const OUTAGE_START_SEAL: usize = 150;
+/// With faults, all processes of operator 1 get these seals [`LAG`] late.
 const LAGGING_SEALS: Range<usize> = 200..280;
 const LAG: Duration = Duration::from_secs(2);
-/// With further faults, one process of operator 2 is paused during these seals.
+/// With faults, one process of operator 2 is paused during these seals.
 const PAUSE_SEALS: Range<usize> = 310..340;
 
 /// Returns the number in the environment variable `SHARDNOTE_WAIT_{name}`.
@@ -114,8 +114,9 @@ fn start_operators(
     workload: &Arc<Workload>,
     (files, options): (&TlsFiles, &ClientOptions),
     metrics: &Arc<WorkloadMetrics>,
-    fault_level: usize,
+    has_faults: bool,
 ) -> (Network, impl Sized + use<>) {
+    let outage_seal_count = read_setting("OUTAGE_SEALS", if has_faults { 200 } else { 0 });
     let process_count = read_setting("PROCESSES", 2);
     let keys =
         Vec::from_iter((0..OPERATOR_COUNT).map(|index| OperatorKey::from_seed(&[index as u8; 32])));
@@ -150,7 +151,7 @@ fn start_operators(
         let (state, (sender, seals)) = (service.state.clone(), mpsc::channel());
         let get_lag = move |seal_index| {
             LAG * u32::from(
-                fault_level >= 2 && operator_index == 1 && LAGGING_SEALS.contains(&seal_index),
+                has_faults && operator_index == 1 && LAGGING_SEALS.contains(&seal_index),
             )
         };
         let shared_workload = workload.clone();
@@ -171,9 +172,13 @@ fn start_operators(
         crate::config::add_network_options(&mut server_options, &network, Some(key));
         let router = Routes::new(RecordsServer::new(service)).into_axum_router();
         runtime.spawn(serve_router(listener, router, server_options));
-        if fault_level >= 1 && operator_index == 0 {
-            schedule_pause(&runtime, workload, OUTAGE_SEALS);
-        } else if fault_level >= 2 && process_index == 2 * process_count {
+        if operator_index == 0 && outage_seal_count > 0 {
+            schedule_pause(
+                &runtime,
+                workload,
+                OUTAGE_START_SEAL..OUTAGE_START_SEAL + outage_seal_count,
+            );
+        } else if has_faults && process_index == 2 * process_count {
             schedule_pause(&runtime, workload, PAUSE_SEALS);
         }
         drop(guard);
@@ -241,7 +246,7 @@ fn print_delays(workload: &Workload, waits: &[(usize, Wallet)]) {
 
 /// `SHARDNOTE_WAIT_RATE` is the number of new waits in a second, `SHARDNOTE_WAIT_SLOTS` that of each
 /// wait's slots, and `SHARDNOTE_WAIT_PROCESSES` that of each operator's processes.
-/// `SHARDNOTE_WAIT_FAULTS=1` pauses operator 0, and 2 adds further faults.
+/// `SHARDNOTE_WAIT_OUTAGE_SEALS` is the length of an outage, and `SHARDNOTE_WAIT_FAULTS=1` adds other faults to it.
 /// `SHARDNOTE_WAIT_BACKLOG_SEALS` is the number of seals with 4.5 times the outputs.
 #[test]
 #[ignore = "a measurement that needs 6 cores and 20,000 file descriptors"]
@@ -249,7 +254,7 @@ fn measure_wait_cost() {
     raise_descriptor_limit();
     let rate = read_setting("RATE", 100);
     let wait_count = rate * (SEAL_INTERVAL * START_SEALS.len() as u32).as_secs() as usize;
-    let fault_level = read_setting("FAULTS", 0);
+    let has_faults = read_setting("FAULTS", 0) > 0;
     let backlog_seals = BACKLOG_START_SEAL..BACKLOG_START_SEAL + read_setting("BACKLOG_SEALS", 0);
     let directory = tempfile::tempdir().unwrap();
     let key = rcgen::KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256).unwrap();
@@ -268,7 +273,7 @@ fn measure_wait_cost() {
     ));
     let (metrics, byte_counter) = (Arc::default(), ByteCounter::default());
     let (network, _processes) =
-        start_operators(&workload, (&files, &options), &metrics, fault_level);
+        start_operators(&workload, (&files, &options), &metrics, has_faults);
     let options = ClientOptions {
         tcp_byte_counter: Some(byte_counter.clone()),
         ..options

@@ -84,12 +84,16 @@ pub fn slice_selections(selections: &[&[u8]], targets: &[(u16, u16)], slices: &m
         || {
             for targets in targets.chunk_by(|a, b| get_block_index(a.0) == get_block_index(b.0)) {
                 let block_index = get_block_index(targets[0].0);
+                let mut target_indexes = targets.iter().map(|&(_, index)| usize::from(index));
                 for (matrices, selections) in
                     (words.iter_mut()).zip(selections.chunks(WORD_BIT_COUNT))
                 {
                     for (row, selection) in matrices.iter_mut().zip(selections) {
                         let line = &selection.as_chunks::<LINE_SIZE>().0[block_index];
                         super::prefetch_line(line.as_ptr().wrapping_add(LINE_SIZE));
+                        if let Some(index) = target_indexes.next() {
+                            super::prefetch_line(slices.as_ptr().wrapping_add(index).cast());
+                        }
                         row.0 =
                             array::from_fn(|index| u64::from_le_bytes(line.as_chunks().0[index]));
                     }

@@ -53,6 +53,10 @@ struct Source {
     last_message_at: Duration,
     last_answer_at: Duration,
     has_failed: bool,
+    /// The key of its first query, unless it is the entry gateway.
+    peer: Option<SealedKey>,
+    /// Since when all gateways of the peer have been late.
+    late_since: Option<Duration>,
 }
 
 struct Member<T> {
@@ -81,17 +85,20 @@ pub struct Cohort<T> {
     members: Vec<Member<T>>,
     /// The last time at which more than half of the sources' queries had a member.
     dense_at: Duration,
+    move_delay: Duration,
 }
 
 /// The shares of the entry gateway, and the request for each further source.
 pub type CohortSources = (CohortShares, Vec<CohortRequest>);
 
 impl<T> Cohort<T> {
-    /// `requests` must have `slot_count` slots each.
+    /// `requests` must have `slot_count` slots each. The cohort leaves a peer only once that has been
+    /// late for `move_delay`, so that a short delay moves few cohorts, and an outage not all at once.
     pub fn new(
         requests: Vec<(RecordRequest, T)>,
         slot_count: usize,
         epoch: Duration,
+        move_delay: Duration,
     ) -> (Self, CohortSources) {
         let members = requests.into_iter().map(|(request, recipient)| Member {
             recipient,
@@ -113,6 +120,7 @@ impl<T> Cohort<T> {
             sources: Vec::new(),
             members: members.collect(),
             dense_at: Duration::ZERO,
+            move_delay,
         };
         let sources = cohort.open_sources(Duration::ZERO);
         (cohort, sources)
@@ -149,11 +157,14 @@ impl<T> Cohort<T> {
             }
         }
         let own_positions = Vec::from_iter(self.members.iter().map(|member| member.next_position));
-        let peer_positions = (peer_requests.iter())
-            .map(|request| Vec::from_iter(request.queries.iter().map(|(position, _)| *position)));
-        let sources = [own_positions].into_iter().chain(peer_positions);
-        self.sources = Vec::from_iter(sources.map(|positions| Source {
+        let peers = peer_requests.iter().map(|request| {
+            let positions = request.queries.iter().map(|(position, _)| *position);
+            (positions.collect(), Some(request.queries[0].1))
+        });
+        let sources = [(own_positions, None)].into_iter().chain(peers);
+        self.sources = Vec::from_iter(sources.map(|(positions, peer)| Source {
             positions,
+            peer,
             last_message_at: now,
             ..Source::default()
         }));
@@ -206,10 +217,16 @@ impl<T> Cohort<T> {
         now: Duration,
         mut send: impl FnMut(&T, MemberReply) -> bool,
     ) {
+        for source in &mut self.sources {
+            let is_late = |peer| conditions.get_condition(&peer) >= Condition::Late;
+            source.late_since =
+                (source.peer.is_some_and(is_late)).then(|| source.late_since.unwrap_or(now));
+        }
+        let timing = (self.epoch, self.move_delay);
         self.members.retain_mut(|member| {
             let sources = member.shares.map(|(index, _)| &self.sources[index]);
             let failure = (member.combine_answers(sources, self.slot_count))
-                .or_else(|| member.find_failure(sources, conditions, self.epoch, now));
+                .or_else(|| member.find_failure(sources, conditions, timing, now));
             // The first reply tells the wallet that all 4 operators have started.
             let has_started = member.last_reply_at.is_some()
                 || failure.is_none() && sources.iter().all(|source| source.has_started);
@@ -280,7 +297,7 @@ impl<T> Member<T> {
         &self,
         sources: [&Source; 1 + PEER_COUNT],
         conditions: &PeerConditions,
-        epoch: Duration,
+        (epoch, move_delay): (Duration, Duration),
         now: Duration,
     ) -> Option<MemberReply> {
         let [own, peers @ ..] = sources;
@@ -298,21 +315,31 @@ impl<T> Member<T> {
         let is_silent = |peer: &Source| {
             peer.has_failed || is_older(peer.last_message_at, LATE_EPOCH_PERCENTAGE)
         };
+        // The own answer crosses no network, so a peer is measured against the other peers. If two of
+        // them lack the table, the cause is more likely a load that a restart would add to.
+        let due_time = own_time.map(|own_time| {
+            let times = || peer_times.into_iter().flatten();
+            match times().count() + 1 >= PEER_COUNT {
+                true => times().fold(own_time, Duration::max),
+                false => own_time + epoch * STALL_EPOCH_PERCENTAGE / 100,
+            }
+        });
+        let is_stalled = |time| is_older(time + conditions.allowance, STALL_EPOCH_PERCENTAGE);
         let has_failed = |peer: &Source, key: &SealedKey| {
             let stalled_since =
-                own_time.map_or(peer.last_message_at, |time| time.max(peer.last_answer_at));
-            let is_stalled = |time| is_older(time + conditions.allowance, STALL_EPOCH_PERCENTAGE);
+                due_time.map_or(peer.last_message_at, |time| time.max(peer.last_answer_at));
             if peer.has_failed || is_stalled(stalled_since) {
                 return true;
             }
-            if own_time.is_none() && !is_silent(peer) {
+            let is_slow = peer.late_since.is_some_and(|time| now >= time + move_delay)
+                || due_time.is_some_and(is_stalled);
+            if own_time.is_none() && !is_silent(peer) || peer.late_since.is_none() && !is_slow {
                 return false;
             }
-            let is_trickling = own_time.is_some_and(is_stalled);
             match conditions.get_condition(key) {
                 Condition::Down => is_silent(peer),
-                condition => {
-                    (condition == Condition::Late || is_trickling)
+                _ => {
+                    is_slow
                         && Condition::Late
                             .justifies_move_to(conditions.get_spare_condition(&self.peers))
                 }

@@ -68,7 +68,7 @@ pub struct PeerConditions {
     /// Whether the other operators could serve a wait much sooner without the entry gateway.
     pub is_entry_behind: bool,
     /// How late the entry gateway itself is. A peer may be that much later before it counts as late,
-    /// because a backlog delays all operators, and moving their streams would delay them further.
+    /// because a backlog or a mass failover delays all operators, and moving their streams would delay them further.
     pub allowance: Duration,
 }
 
@@ -165,7 +165,7 @@ impl PeerTracker {
                 is_full: history.progress.is_full,
                 condition: {
                     let lag = milestones.measure_lag(history.progress.answered_position, now);
-                    history.update_condition(lag.saturating_sub(allowance), epoch, now)
+                    history.update_condition(lag, allowance, epoch, now)
                 },
             });
             (*key, statuses.collect())
@@ -206,8 +206,17 @@ impl GatewayHistory {
         self.is_disconnected || now >= self.last_message_at + epoch * DOWN_EPOCH_PERCENTAGE / 100
     }
 
-    fn update_condition(&mut self, lag: Duration, epoch: Duration, now: Duration) -> Condition {
-        let silence = now.saturating_sub(self.last_message_at);
+    fn update_condition(
+        &mut self,
+        lag: Duration,
+        allowance: Duration,
+        epoch: Duration,
+        now: Duration,
+    ) -> Condition {
+        let (lag, silence) = (
+            lag.saturating_sub(allowance),
+            now.saturating_sub(self.last_message_at + allowance),
+        );
         let is_stalled = lag >= epoch * BEHIND_EPOCH_PERCENTAGE / 100
             && now >= self.last_progress_at + epoch * STALL_EPOCH_PERCENTAGE / 100;
         let is_down = is_stalled || self.is_down(epoch, now);
