@@ -34,6 +34,7 @@ use tokio::sync::Mutex;
 
 use crate::{
     follow::{Follower, FollowerRegistry, UNIFORM_WAIT_EPOCH_COUNT},
+    head_probe::HeadState,
     issue,
     operators::{OperatorPool, list_gateway_urls},
     payroll,
@@ -412,9 +413,9 @@ impl Backend for LightBackend {
             if self.context().account.till_key.is_some() {
                 return self.sync_before_request().await.map(drop);
             }
-            match self.pool().may_have_unknown_head().await? {
-                true => self.sync_since(self.monotonic_time()).await,
-                false => Ok(()),
+            match self.pool().probe_head().await? {
+                HeadState::MayBeSpent => self.sync_since(self.monotonic_time()).await,
+                HeadState::Unspent | HeadState::UnspentBeforeTail => Ok(()),
             }
         })
     }

@@ -6,9 +6,10 @@ use futures::future::{Either, select};
 use shardnote_wallet_core::{
     error::{Result, WalletError},
     platform::BoxFuture,
+    store::Store,
 };
 
-use crate::sync::Synchronizer;
+use crate::{head_probe::HeadState, state::has_undecided_head, sync::Synchronizer};
 
 /// It advances only during its own methods.
 #[derive(Default)]
@@ -16,6 +17,20 @@ pub(crate) struct BackgroundSync {
     sync: Option<BoxFuture<'static, Result<()>>>,
     started_at: Duration,
     error: Option<WalletError>,
+}
+
+/// Rule HEAD-9: omits the sync if the transaction can only stay pending, as on a stalled shard.
+async fn sync_unless_pending(synchronizer: &Synchronizer) -> Result<()> {
+    let (pool, context) = (&synchronizer.pool, &synchronizer.pool.context);
+    let may_have_expired =
+        |store: &Store| store.may_have_expired_reservation(store.read_cursor()?.block_time());
+    let is_pending = !(context.read_store(|store| has_undecided_head(store, None))).await?
+        && pool.probe_head().await? == HeadState::Unspent
+        && !context.read_store(may_have_expired).await?;
+    match is_pending {
+        true => Ok(()),
+        false => synchronizer.sync_completely().await,
+    }
 }
 
 impl BackgroundSync {
@@ -27,7 +42,7 @@ impl BackgroundSync {
         self.started_at = synchronizer.pool.context.clock.monotonic_time();
         let synchronizer = synchronizer.clone();
         self.sync = Some(Box::pin(
-            async move { synchronizer.sync_completely().await },
+            async move { sync_unless_pending(&synchronizer).await },
         ));
         true
     }

@@ -18,6 +18,7 @@ use shardnote_protocol::{
     transaction::{Transaction, TransactionId},
 };
 use shardnote_wallet_core::{
+    backoff::Backoff,
     context::Context,
     error::{GatewayFault, Result, WalletError},
     gateways::{AttemptError, Gateway},
@@ -29,12 +30,12 @@ use crate::{
     background_sync::BackgroundSync,
     checkpoint::{VerifiedCheckpoint, get_leaf_counts},
     hit::{BatchLocation, Hit},
-    operators::TIMEOUT_EPOCH_COUNT,
+    operators::{MAX_RETRY_EPOCH_COUNT, TIMEOUT_EPOCH_COUNT},
     state::{has_undecided_head, read_next_head_tag},
     sync::Synchronizer,
 };
 
-/// A transaction that stays pending for this long causes a sync, whatever the gateways say.
+/// A transaction that stays pending for this long causes a probe of the head, whatever the gateways say.
 const SYNC_DELAY_EPOCH_COUNT: u32 = 15;
 /// Rule PRIV-3: a gateway can use up 3 timeouts after a transaction is saved. If the uniform wait
 /// ended meanwhile, only a same-shard payer would close the stream.
@@ -87,6 +88,8 @@ pub(crate) struct Follower {
     /// A gateway's refusal is not authenticated, so it only brings this time forward.
     next_sync_at: Duration,
     next_submission_at: Duration,
+    /// Delays the submission after one that no gateway has accepted.
+    backoff: Backoff,
 }
 
 impl FollowerRegistry {
@@ -130,6 +133,8 @@ impl Follower {
             next_sync_at: context.clock.monotonic_time()
                 + context.get_epoch_duration(SYNC_DELAY_EPOCH_COUNT),
             next_submission_at: Duration::ZERO,
+            backoff: context
+                .create_backoff(context.get_epoch_duration(1) / 2, MAX_RETRY_EPOCH_COUNT),
         }))
     }
 
@@ -151,8 +156,12 @@ impl Follower {
             // The syncs of `prepare_submission` find whether it is saved or has expired.
             None if self.is_withdrawn().await? => return Ok(true),
             None => match self.subscribe().await {
-                Err(error) if error.is_gateway_failure() => return Ok(self.record_error(error)),
-                result => result?,
+                Err(error) if error.is_gateway_failure() => {
+                    let now = self.context().clock.monotonic_time();
+                    self.next_submission_at = now + self.backoff.take_delay();
+                    return Ok(self.record_error(error));
+                }
+                result => result.inspect(|_| self.backoff.reset())?,
             },
         };
         match self.receive_event(&mut subscription).await {

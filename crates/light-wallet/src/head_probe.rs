@@ -1,6 +1,7 @@
-//! Rule HEAD-9: tells whether another device has spent the head, with one lookup for each day.
+//! Rule HEAD-9: tells whether the head is spent, with one lookup for each day.
 //!
-//! A move is a transaction, so a wallet whose head is unspent has not moved.
+//! While the head is unspent, the wallet has not moved, and its pending transaction is neither saved nor
+//! in conflict.
 
 use futures::{StreamExt, TryStreamExt, stream};
 use shardnote_pir::{Capacity, Lookup, Manifest, Scope};
@@ -18,10 +19,19 @@ const MAX_TAIL_BATCH_COUNT: u64 = 32;
 /// The most tag tables whose queries are in progress at once.
 const MAX_CONCURRENT_QUERY_COUNT: usize = 8;
 
+/// What the batches since the last sync say about the newest head that the device knows.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum HeadState {
+    Unspent,
+    /// No minted batch spends it, and the tail is too long to read.
+    UnspentBeforeTail,
+    /// Only a sync can tell.
+    MayBeSpent,
+}
+
 impl OperatorPool {
-    /// Moves the cursor, and returns false if no batch since the last sync has an unknown head. A
-    /// device that scans or is restoring sends no request, and gets true.
-    pub async fn may_have_unknown_head(&self) -> Result<bool> {
+    /// Moves the cursor, unless the device scans or is restoring.
+    pub async fn probe_head(&self) -> Result<HeadState> {
         let read_position = |store: &Store| {
             let position = LightState::read(store)?.position;
             Ok((position, store.read_synced_block()?, store.is_restoring()?))
@@ -29,14 +39,14 @@ impl OperatorPool {
         let (ReadPosition::Tables(mut cursor), read_block, false) =
             self.context.read_store(read_position).await?
         else {
-            return Ok(true);
+            return Ok(HeadState::MayBeSpent);
         };
         loop {
             let (checkpoint, manifest) =
                 (self.fetch_manifest(Scope::Sync(cursor), Some(read_block))).await?;
             self.commit_findings(checkpoint.clone(), |_| Ok(())).await?;
             if self.probe_tables(&manifest).await? {
-                return Ok(true);
+                return Ok(HeadState::MayBeSpent);
             }
             if manifest.is_complete() {
                 return self.probe_tail(checkpoint).await;
@@ -73,16 +83,19 @@ impl OperatorPool {
         Ok((results.iter()).any(|matches| !matches.row_indexes.is_empty()))
     }
 
-    async fn probe_tail(&self, mut checkpoint: VerifiedCheckpoint) -> Result<bool> {
+    async fn probe_tail(&self, mut checkpoint: VerifiedCheckpoint) -> Result<HeadState> {
         let leaf_count = checkpoint.cursor.local_frontier.leaf_count();
         if (checkpoint.tail_start)
             .is_some_and(|start| leaf_count.saturating_sub(start.position) > MAX_TAIL_BATCH_COUNT)
         {
-            return Ok(false);
+            return Ok(HeadState::UnspentBeforeTail);
         }
         let hits = (self.read_tail(&mut checkpoint, BatchSearcher::new(None, true))).await?;
         let tags = Vec::from_iter(hits.iter().map(|hit| hit.tag));
-        let has_unknown_head = move |store: &Store| Ok(!are_heads_applied(store, &tags)?);
-        self.context.read_store(has_unknown_head).await
+        let read_state = move |store: &Store| match are_heads_applied(store, &tags)? {
+            true => Ok(HeadState::Unspent),
+            false => Ok(HeadState::MayBeSpent),
+        };
+        self.context.read_store(read_state).await
     }
 }

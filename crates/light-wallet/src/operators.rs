@@ -21,6 +21,8 @@ use shardnote_wallet_core::{
 const PEER_COUNT: usize = QUERY_OPERATOR_COUNT - 1;
 /// Rule LIGHT-5: how long a gateway may take for a small reply or the next step of a payment.
 pub(crate) const TIMEOUT_EPOCH_COUNT: u32 = 3;
+/// The longest mean delay before a stream that has failed is opened again.
+pub(crate) const MAX_RETRY_EPOCH_COUNT: u32 = 2;
 /// The reply to a query takes a pass over a table, and can have megabytes.
 const DOWNLOAD_TIMEOUT_FACTOR: u32 = 5;
 /// If most gateways time out, the device's link is slow, and the timeout grows by this factor.

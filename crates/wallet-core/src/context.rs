@@ -8,6 +8,7 @@ use shardnote_protocol::{
 
 use crate::{
     account::Account,
+    backoff::Backoff,
     error::{GatewayFault, Result, WalletError},
     gateways::Gateways,
     payment::Payment,
@@ -46,6 +47,11 @@ impl Context {
     /// Returns the length of `epoch_count` epochs.
     pub fn get_epoch_duration(&self, epoch_count: u32) -> Duration {
         Duration::from_millis(self.genesis().timing.epoch_ms) * epoch_count
+    }
+
+    /// Returns a backoff whose mean delay grows from `first_delay` to `max_epoch_count` epochs.
+    pub fn create_backoff(&self, first_delay: Duration, max_epoch_count: u32) -> Backoff {
+        Backoff::new(first_delay, self.get_epoch_duration(max_epoch_count))
     }
 
     /// Awaits `call`, whose failovers can take minutes. After the monotonic time `deadline` it fails

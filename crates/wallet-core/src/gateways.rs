@@ -16,6 +16,7 @@ use shardnote_api::{ApiError, GatewayClient, MIN_RESPONSE_BYTES_PER_SECOND};
 use shardnote_protocol::{committee_tracker::CommitteeTracker, network::Network};
 
 use crate::{
+    backoff::Backoff,
     error::{GatewayFailure, GatewayFault, Result, WalletError},
     platform::{Clock, Platform},
 };
@@ -62,7 +63,7 @@ impl From<WalletError> for AttemptError {
 
 impl Gateway {
     pub fn has_url(&self, url: &str) -> bool {
-        normalize_url(&self.url) == normalize_url(url)
+        (self.url.trim_end_matches('/')).eq_ignore_ascii_case(url.trim_end_matches('/'))
     }
 
     pub fn is_healthy(&self) -> bool {
@@ -122,21 +123,20 @@ impl Gateway {
     where
         F: Future<Output = Result<T, ApiError>>,
     {
-        for retry_index in 0..OVERLOAD_RETRY_COUNT {
+        let mut backoff = Backoff::new(FIRST_OVERLOAD_DELAY, Duration::MAX);
+        for _ in 0..OVERLOAD_RETRY_COUNT {
             match request().await {
                 Err(ApiError::Overloaded { .. }) => {}
                 result => return result,
             }
-            self.clock
-                .sleep(FIRST_OVERLOAD_DELAY * (1 << retry_index))
-                .await;
+            self.clock.sleep(backoff.take_delay()).await;
         }
         request().await
     }
 }
 
 fn normalize_url(url: &str) -> String {
-    url.trim_end_matches('/').to_lowercase()
+    url.trim_end_matches('/').to_ascii_lowercase()
 }
 
 impl Gateways {

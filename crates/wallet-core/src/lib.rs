@@ -23,6 +23,7 @@
 
 pub mod account;
 pub mod backend;
+pub mod backoff;
 mod cancel;
 mod chosen_id;
 mod clear_account;

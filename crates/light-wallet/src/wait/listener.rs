@@ -16,6 +16,7 @@ use shardnote_wallet_core::{
 };
 
 use super::{
+    pacing::StreamPacer,
     slots::WaitTarget,
     stream::{Event, RecordStream},
     tail_search::TailSearch,
@@ -61,6 +62,7 @@ pub(super) struct Listener {
     pub target: WaitTarget,
     updates: UpdateChain,
     stream: Option<(RecordStream, Slots)>,
+    pacer: StreamPacer,
     /// The faults of streams since the last answer from a table.
     fault_count: usize,
     /// Whether an entry gateway has lacked the next table since the last answer.
@@ -106,6 +108,7 @@ impl Listener {
             ),
             updates: UpdateChain::new(&pool.context, cursor),
             stream: None,
+            pacer: StreamPacer::new(&pool.context),
             fault_count: 0,
             has_expired: false,
             received_at: Duration::ZERO,
@@ -225,6 +228,7 @@ impl Listener {
                 // has verified a record.
                 self.pause_until_tick(pool, received_at);
                 pool.context.clock.sleep_until(self.resume_at).await;
+                self.pacer.record_fault(&fault, received_at);
                 self.fault_count += 1;
                 if !pool.replace_suspect(&stream.group, &fault, self.fault_count) {
                     stream.group.entry.mark_failed();
@@ -319,13 +323,18 @@ impl Listener {
             .await;
         let reader = self.updates.reader();
         if let Some(group) = previous_group {
-            match RecordStream::open(pool, group.clone(), reader, keys).await {
+            match self
+                .pacer
+                .open_stream(pool, group.clone(), reader, keys)
+                .await
+            {
                 Ok(stream) => return Ok((stream, slots)),
                 Err(fault) if pool.replace_suspect(&group, &fault, 1) => {}
                 Err(_) => group.entry.mark_failed(),
             }
         }
-        let open = |group| async move { Ok(RecordStream::open(pool, group, reader, keys).await?) };
+        let open =
+            |group| async move { Ok(self.pacer.open_stream(pool, group, reader, keys).await?) };
         Ok((pool.run_on_group(open).await?, slots))
     }
 

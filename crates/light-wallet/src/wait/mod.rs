@@ -4,6 +4,7 @@
 //! sync, which finds whatever they have missed.
 
 mod listener;
+mod pacing;
 mod slots;
 mod stream;
 mod tail_search;
@@ -20,6 +21,7 @@ use futures::future::{Either, pending, select};
 use shardnote_protocol::address::Address;
 use shardnote_wallet_core::{
     backend::WatchedRequest,
+    backoff::Backoff,
     error::Result,
     platform::BoxFuture,
     store::{Cursor, Store},
@@ -38,6 +40,9 @@ use crate::{
 /// A waiting wallet runs a complete sync at this interval. It bounds the delay of a payment that the
 /// records miss, and is independent of what they find.
 const SYNC_INTERVAL_EPOCH_COUNT: u32 = 30;
+
+/// The longest mean delay after a failed sync.
+const MAX_SYNC_RETRY_EPOCH_COUNT: u32 = 8;
 
 /// A poll for one request returns at this interval, and whenever the request may have changed.
 const REQUEST_POLL_EPOCH_COUNT: u32 = 3;
@@ -72,6 +77,8 @@ pub(crate) struct Waiter {
     sync: Option<BoxFuture<'static, Result<()>>>,
     /// When the next periodic sync starts, unless another sync postpones it.
     sync_due_at: Duration,
+    /// Delays the sync after a failed one.
+    sync_backoff: Backoff,
     /// A poll that reads no stream starts no earlier.
     next_poll_at: Duration,
     /// The first reply after this time ends a poll.
@@ -110,7 +117,10 @@ impl WaitOrigins {
 
 impl Waiter {
     pub fn new(synchronizer: Synchronizer, origins: WaitOrigins) -> Self {
+        let context = &synchronizer.pool.context;
         Self {
+            sync_backoff: context
+                .create_backoff(context.get_epoch_duration(1), MAX_SYNC_RETRY_EPOCH_COUNT),
             synchronizer,
             origins,
             listener: None,
@@ -161,7 +171,11 @@ impl Waiter {
         self.origins.lock_origins().sync = None;
         context.clock.sleep_until(self.next_poll_at).await;
         self.next_poll_at = context.clock.monotonic_time() + context.get_epoch_duration(1);
-        self.origins.run_sync(&self.synchronizer).await?;
+        if let Err(error) = self.origins.run_sync(&self.synchronizer).await {
+            self.next_poll_at = context.clock.monotonic_time() + self.sync_backoff.take_delay();
+            return Err(error);
+        }
+        self.sync_backoff.reset();
         Ok(PollEnd::Scheduled)
     }
 
@@ -240,7 +254,7 @@ impl Waiter {
                 listener.received_at() + context.get_epoch_duration(REQUEST_POLL_EPOCH_COUNT);
             Ok(Some(PollEnd::Scheduled))
         };
-        let synchronizer = &self.synchronizer;
+        let (synchronizer, backoff) = (&self.synchronizer, &mut self.sync_backoff);
         let (sync, due_at, mut sync_result) = (&mut self.sync, &mut self.sync_due_at, Ok(()));
         let run_sync = async {
             if sync.is_none() {
@@ -253,6 +267,10 @@ impl Waiter {
             sync_result = sync.get_or_insert_with(start_sync).await;
             // A failed sync is repeated soon, and the records continue meanwhile.
             (*sync, *due_at) = (None, context.clock.monotonic_time() + pool.timeout());
+            match sync_result {
+                Ok(()) => backoff.reset(),
+                Err(_) => *due_at += backoff.take_delay(),
+            }
             pending::<Infallible>().await
         };
         let result = match select(pin!(receive), pin!(run_sync)).await {

@@ -49,6 +49,10 @@ pub enum Fault {
     Silent,
     /// It answers no call that needs its peers.
     SilentPeers,
+    /// It refuses every call of this method, like a full process.
+    Overloaded {
+        method: &'static str,
+    },
     /// It answers after 4 epochs.
     Slow,
     /// It sends each segment after 4 epochs.
@@ -227,6 +231,11 @@ impl MemoryGateway {
             Some(Fault::Unreachable) => Err(ApiError::Unreachable {
                 detail: "connection refused".into(),
             }),
+            Some(Fault::Overloaded { method: name }) if method.ends_with(name) => {
+                Err(ApiError::Overloaded {
+                    detail: "the process is full".into(),
+                })
+            }
             Some(Fault::NoFences) if method.ends_with("/GetFence") => Err(ApiError::NotFound {
                 detail: "no quorum".into(),
             }),

@@ -35,6 +35,7 @@ mod properties;
 mod receiving;
 mod records;
 mod refunds;
+mod retries;
 mod revisions;
 mod spending;
 mod staleness;

@@ -235,6 +235,20 @@ impl Store<'_> {
         Ok(())
     }
 
+    /// Returns false if [`Self::fail_expired_reservations`] would fail nothing at `block`.
+    pub fn may_have_expired_reservation(&self, block: BlockTime) -> Result<bool> {
+        let sql = "SELECT anchor_timestamp_ms, anchor_ledger_time_ms FROM reservations";
+        let anchors = self.sql.query_rows(sql, &[], |row| {
+            Ok(BlockTime {
+                height: 0,
+                timestamp_ms: row.get(0)?,
+                ledger_time_ms: row.get(1)?,
+            })
+        })?;
+        let timing = &self.account.genesis.timing;
+        Ok((anchors.into_iter()).any(|anchor| timing.has_anchor_expired_at(anchor, block)))
+    }
+
     pub fn find_lock_holder(&self, resource: &Resource) -> Result<Option<i64>> {
         self.sql.query_first_row(
             "SELECT reservation_id FROM locks WHERE resource = ?1",
