@@ -16,6 +16,7 @@ use shardnote_protocol::fence::{Fence, FenceRequest};
 use shardnote_protocol::header::Header;
 use shardnote_protocol::network::Network;
 use shardnote_protocol::spend_context::{FollowRequest, SpendContext, SpendContextRequest};
+use shardnote_protocol::tail::{CertifiedBatch, LocalBatchesRequest};
 use shardnote_protocol::transaction::{Shape, Transaction};
 
 use crate::error::sanitize_detail;
@@ -302,6 +303,16 @@ impl GatewayClient {
             )
             .await?;
         self.complete_response(response).await
+    }
+
+    /// Returns the unverified batches of a short tail, or `None` if they exceed the limits of a download.
+    pub async fn get_local_batches(
+        &self,
+        request: &LocalBatchesRequest,
+    ) -> Result<Option<Vec<CertifiedBatch>>, ApiError> {
+        const METHOD: &str = "/shardnote.v1.Gateway/GetLocalBatches";
+        let call = self.call_with_payload(METHOD, request, Duration::ZERO);
+        self.complete_response(call.await?).await
     }
 
     /// Returns an unverified read fence. The gateway holds the call while it collects votes.

@@ -14,6 +14,7 @@ use shardnote_protocol::fence::Fence;
 use shardnote_protocol::header::Header;
 use shardnote_protocol::key_change::{ChangeId, KeyChange, count_changes};
 use shardnote_protocol::spend_context::SpendContext;
+use shardnote_protocol::tail::CertifiedBatch;
 
 use crate::portable::MaybeSend;
 use crate::proto::KeyChangesRequest;
@@ -172,6 +173,12 @@ impl<T: CertifiedResponse> CertifiedResponse for Option<T> {
 impl<T: CertifiedResponse> CertifiedResponse for Vec<T> {
     fn list_certificates(&self) -> Vec<(&Header, &Certificate)> {
         self.iter().flat_map(T::list_certificates).collect()
+    }
+}
+
+impl CertifiedResponse for CertifiedBatch {
+    fn list_certificates(&self) -> Vec<(&Header, &Certificate)> {
+        list_certificates([&self.proof])
     }
 }
 

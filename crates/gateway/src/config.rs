@@ -131,9 +131,10 @@ fn get_priority(path: &str) -> Priority {
         .strip_prefix("/shardnote.v1.")
         .and_then(|method| method.split_once('/'))
     {
-        Some(("Tables", _) | ("Gateway", "GetSegment" | "StreamSegments" | "GetFrame")) => {
-            Priority::Sync
-        }
+        Some(
+            ("Tables", _)
+            | ("Gateway", "GetSegment" | "StreamSegments" | "GetFrame" | "GetLocalBatches"),
+        ) => Priority::Sync,
         // A first payment waits for its proving key, but the responses are large.
         Some(("Records", _) | ("Gateway", "GetProvingKey")) => Priority::Wait,
         _ => Priority::Payment,

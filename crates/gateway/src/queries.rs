@@ -22,6 +22,7 @@ use shardnote_store::ScanLimit;
 
 use crate::archive::Archive;
 use crate::feed::{Batch, FeedBlock, FeedBuilder, list_outputs};
+use crate::ledger::BatchBlock;
 use crate::trees::{Trees, find_first_height};
 
 /// Root blocks are small beside the outputs that they decide, so fewer bytes of them fill a segment.
@@ -34,6 +35,9 @@ const HEADER_SEGMENT_LIMIT: ScanLimit = ScanLimit {
     max_count: 32,
     ..SEGMENT_LIMIT
 };
+
+/// Bounds the answer to a [`LocalBatchesQuery`].
+const MAX_LOCAL_OUTPUT_COUNT: u64 = 1 << 13;
 
 /// Answers queries in the process that holds the archive.
 #[derive(Clone)]
@@ -118,6 +122,56 @@ impl Query for BatchesQuery {
         Ok(batches
             .map(|outputs| Arc::new(reader.builder.build_batch(outputs, false)))
             .collect())
+    }
+}
+
+/// The blocks of the first batches at `positions` of a shard's local tree. The answer ends with the batch
+/// that exceeds `max_output_count`, or [`MAX_LOCAL_OUTPUT_COUNT`].
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct LocalBatchesQuery {
+    pub positions: Range<u64>,
+    pub max_output_count: u64,
+}
+
+impl Query for LocalBatchesQuery {
+    const KIND: u8 = 20;
+    const PRIORITY: Priority = Priority::Sync;
+    type Answer = Vec<BatchBlock>;
+
+    fn answer(self, reader: &ArchiveReader, chain: ChainId) -> Result<Self::Answer, ApiError> {
+        let (history, state) = (
+            reader.archive.get_history(chain),
+            reader.archive.get_state(chain),
+        );
+        require_record((self.positions.end <= state.frontier.leaf_count()).then_some(()))?;
+        let read_block = |height| require_record(history.read_block(height));
+        let (mut batches, mut output_count, mut next_height) = (Vec::new(), 0, None);
+        for position in self.positions {
+            let has_batch = |block: &Block| {
+                (block.header.shard_summary())
+                    .is_some_and(|(_, summary)| summary.batch_count > position)
+            };
+            // Under load, every block has a batch.
+            let block = match next_height.map(read_block).transpose()?.filter(has_batch) {
+                Some(block) => block,
+                None => read_block(find_first_height(
+                    next_height.unwrap_or(1)..state.height() + 1,
+                    |height| read_block(height).map(|block| has_batch(&block)),
+                )?)?,
+            };
+            let proof = require_record(history.read_header_proof(block.header.height))?;
+            let outputs = require_record(list_outputs(&block))?;
+            output_count += outputs.len() as u64;
+            next_height = Some(block.header.height + 1);
+            batches.push((
+                Arc::new(reader.builder.build_block(&block, proof)),
+                Arc::new(reader.builder.build_batch(outputs, false)),
+            ));
+            if output_count > self.max_output_count.min(MAX_LOCAL_OUTPUT_COUNT) {
+                break;
+            }
+        }
+        Ok(batches)
     }
 }
 
@@ -229,6 +283,7 @@ pub fn find_query_handler(request: &Payload) -> Result<(Priority, QueryHandler),
         Some(GroupsQuery::KIND) => get_handler::<GroupsQuery>(),
         Some(OutputsQuery::KIND) => get_handler::<OutputsQuery>(),
         Some(BatchesQuery::KIND) => get_handler::<BatchesQuery>(),
+        Some(LocalBatchesQuery::KIND) => get_handler::<LocalBatchesQuery>(),
         Some(PayerCiphertextsQuery::KIND) => get_handler::<PayerCiphertextsQuery>(),
         Some(RootSegmentQuery::KIND) => get_handler::<RootSegmentQuery>(),
         Some(SegmentQuery::KIND) => get_handler::<SegmentQuery>(),

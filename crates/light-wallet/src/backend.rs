@@ -415,7 +415,7 @@ impl Backend for LightBackend {
             }
             match self.pool().probe_head().await? {
                 HeadState::MayBeSpent => self.sync_since(self.monotonic_time()).await,
-                HeadState::Unspent | HeadState::UnspentBeforeTail => Ok(()),
+                HeadState::Unspent => Ok(()),
             }
         })
     }

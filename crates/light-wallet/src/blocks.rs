@@ -91,6 +91,22 @@ impl BatchSearcher {
         }
     }
 
+    /// Takes the search so far, and extends it by what the store has from `first_day`.
+    pub async fn continue_search(
+        &mut self,
+        context: &Context,
+        first_day: u64,
+    ) -> Result<TagSearch> {
+        let mut search = context
+            .read_store(move |store| read_search(store, first_day))
+            .await?;
+        search.head = search.head.filter(|_| self.reads_heads);
+        if let Some(earlier_search) = self.search.take() {
+            search.merge_earlier(earlier_search);
+        }
+        Ok(search)
+    }
+
     /// Returns the hits in `batches`, which are the next leaves of `paths`. `purchases` must have those
     /// of the wallet's transactions in `batches`.
     pub async fn search_batches(
@@ -106,13 +122,7 @@ impl BatchSearcher {
         let Some(first_day) = batches.iter().map(|batch| *list_days(batch).start()).min() else {
             return Ok(Vec::new());
         };
-        let mut search = context
-            .read_store(move |store| read_search(store, first_day))
-            .await?;
-        search.head = search.head.filter(|_| self.reads_heads);
-        if let Some(earlier_search) = self.search.take() {
-            search.merge_earlier(earlier_search);
-        }
+        let mut search = self.continue_search(context, first_day).await?;
         search.add_purchases(purchases);
         self.lookup_keys.retain(|tag, _| tag.day >= first_day);
         let mut hits = Vec::new();
@@ -149,8 +159,9 @@ impl BatchSearcher {
 
 fn index_lookup_keys(batch: &Batch) -> HashMap<LookupKey, Vec<usize>> {
     let mut output_indexes = HashMap::<_, Vec<_>>::new();
-    for (index, output) in batch.outputs.iter().enumerate() {
-        if let Some(key) = output.recover_lookup_key() {
+    let keys = CompactOutput::recover_lookup_keys(&batch.outputs);
+    for (index, key) in keys.into_iter().enumerate() {
+        if let Some(key) = key {
             output_indexes.entry(key).or_default().push(index);
         }
     }

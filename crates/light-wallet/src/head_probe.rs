@@ -10,12 +10,10 @@ use shardnote_wallet_core::{error::Result, store::Store};
 use crate::{
     blocks::BatchSearcher,
     checkpoint::VerifiedCheckpoint,
-    operators::OperatorPool,
+    operators::{DECODING_TICKS_PER_EPOCH, OperatorPool},
     state::{LightState, ReadPosition, are_heads_applied, read_next_head_tag},
 };
 
-/// A longer tail shows an outage of the zone or the root, and its download would delay the request.
-const MAX_TAIL_BATCH_COUNT: u64 = 32;
 /// The most tag tables whose queries are in progress at once.
 const MAX_CONCURRENT_QUERY_COUNT: usize = 8;
 
@@ -23,8 +21,6 @@ const MAX_CONCURRENT_QUERY_COUNT: usize = 8;
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum HeadState {
     Unspent,
-    /// No minted batch spends it, and the tail is too long to read.
-    UnspentBeforeTail,
     /// Only a sync can tell.
     MayBeSpent,
 }
@@ -84,13 +80,17 @@ impl OperatorPool {
     }
 
     async fn probe_tail(&self, mut checkpoint: VerifiedCheckpoint) -> Result<HeadState> {
-        let leaf_count = checkpoint.cursor.local_frontier.leaf_count();
-        if (checkpoint.tail_start)
-            .is_some_and(|start| leaf_count.saturating_sub(start.position) > MAX_TAIL_BATCH_COUNT)
-        {
-            return Ok(HeadState::UnspentBeforeTail);
-        }
-        let hits = (self.read_tail(&mut checkpoint, BatchSearcher::new(None, true))).await?;
+        let Some(batches) = self.download_tail(checkpoint.get_tail_positions()).await? else {
+            let manifest = self.fetch_tail_manifest(&checkpoint).await?;
+            return Ok(match self.probe_tables(&manifest).await? {
+                true => HeadState::MayBeSpent,
+                false => HeadState::Unspent,
+            });
+        };
+        self.record_reply();
+        let mut searcher = BatchSearcher::new(None, true);
+        let hits = (self.search_download(batches, &mut checkpoint, &mut searcher)).await?;
+        self.wait_for_tick(DECODING_TICKS_PER_EPOCH).await;
         let tags = Vec::from_iter(hits.iter().map(|hit| hit.tag));
         let read_state = move |store: &Store| match are_heads_applied(store, &tags)? {
             true => Ok(HeadState::Unspent),

@@ -6,7 +6,7 @@
 //! | `keys`, `head`, `search`, `rounds`, `funding`, `till` | The rules, as pure functions |
 //! | `state`, `apply`, `issue`, `plan`, `payers`, `credit` | The rules over the store, within one transaction |
 //! | `operators`, `checkpoint` | Failover, timers and verified checkpoints |
-//! | `tables`, `blocks`, `epochs` | The sources of hits: queries, the tail and a scan |
+//! | `tables`, `tail_lookup`, `blocks`, `tail`, `epochs` | The sources of hits: queries, the tail and a scan |
 //! | `sync`, `head_probe`, `wait`, `follow` | A complete sync, a check for a move, a wait for income, and an own payment |
 //! | `claims` | Claim codes, each of which is a one-time light wallet |
 
@@ -37,6 +37,7 @@ mod state;
 mod sync;
 mod tables;
 mod tail;
+mod tail_lookup;
 mod till;
 mod wait;
 

@@ -37,6 +37,8 @@ pub(crate) struct Round {
 /// The search of one tag table.
 pub(crate) struct TableSearch<'a> {
     days: &'a [u64],
+    /// Rule TAG-4: false in a table of the tail, whose matches make no index used.
+    is_minted: bool,
     round_count: usize,
     results: BTreeMap<TagLookup, Matches>,
     /// The note rows of each required tag that has a match.
@@ -76,9 +78,10 @@ impl TagLookup {
 
 impl<'a> TableSearch<'a> {
     /// `days` are those that the table lists, in ascending order.
-    pub fn new(days: &'a [u64]) -> Self {
+    pub fn new(days: &'a [u64], is_minted: bool) -> Self {
         Self {
             days,
+            is_minted,
             round_count: 0,
             results: BTreeMap::new(),
             matched_rows: BTreeMap::new(),
@@ -117,7 +120,7 @@ impl<'a> TableSearch<'a> {
     fn list_unresolved(&mut self, search: &mut TagSearch) -> Vec<TagLookup> {
         let mut unresolved = Vec::new();
         for &day in self.days {
-            search.search_day(day, true, |tag| {
+            search.search_day(day, self.is_minted, |tag| {
                 let mut row_indexes = Vec::new();
                 for lookup in (0..u32::MAX).map(|group| TagLookup { tag, group }) {
                     let Some(matches) = self.results.get(&lookup) else {
@@ -200,7 +203,7 @@ mod tests {
             sale_hours: None,
             return_days: BTreeMap::new(),
         };
-        let (mut table, mut capacities) = (TableSearch::new(&[DAY]), Vec::new());
+        let (mut table, mut capacities) = (TableSearch::new(&[DAY], true), Vec::new());
         while let Some(round) = table.plan_round(&mut search) {
             assert!(round.lookups.len() <= round.capacity);
             capacities.push(round.capacity);

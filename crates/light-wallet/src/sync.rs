@@ -2,6 +2,7 @@
 
 use std::ops::RangeInclusive;
 
+use futures::future::try_join;
 use shardnote_api::ApiError;
 use shardnote_pir::{Cursor, Manifest, Scope};
 use shardnote_protocol::{header::Header, request::TAG_PERIOD_MS};
@@ -128,13 +129,14 @@ impl Synchronizer {
             let leaves = first_leaf..=checkpoint.cursor.receipt_frontier.leaf_count();
             self.report_progress(manifest.leaf_range().start, leaves.clone());
             let head = self.read_head().await?;
+            if retry.is_none() && manifest.is_complete() {
+                self.finish_sync(&manifest, checkpoint).await?;
+                self.report_progress(*leaves.end(), leaves);
+                return Ok(());
+            }
             let mut findings = self.read_tables(&manifest, &mut checkpoint).await?;
             if retry.is_some() {
                 findings.next_position = None;
-            } else if manifest.is_complete() {
-                self.finish_sync(checkpoint, findings).await?;
-                self.report_progress(*leaves.end(), leaves);
-                return Ok(());
             }
             let are_heads_linked = self.commit_tables(checkpoint, findings, None).await?;
             if !manifest.is_complete() {
@@ -242,15 +244,13 @@ impl Synchronizer {
                     (self.pool.fetch_checkpoint(Some(read_block)).await?, 0);
             }
         }
-        let next_position = Some(ReadPosition::Scan(ScanStart::Epoch(epoch)));
-        self.finish_sync(
-            checkpoint,
-            TableFindings {
-                next_position,
-                ..TableFindings::default()
-            },
-        )
-        .await?;
+        let searcher = BatchSearcher::new(None, true);
+        let findings = TableFindings {
+            hits: self.pool.scan_tail(&mut checkpoint, searcher).await?,
+            search: None,
+            next_position: Some(ReadPosition::Scan(ScanStart::Epoch(epoch))),
+        };
+        self.commit_complete_sync(checkpoint, findings).await?;
         Ok(true)
     }
 
@@ -289,16 +289,30 @@ impl Synchronizer {
         })
     }
 
-    /// Reads the tail, and commits it with `findings`, which reach the checkpoint's minted leaf count.
+    /// Reads the tables of `manifest`, which reach the minted leaf count, and the tail, and commits both.
     async fn finish_sync(
         &self,
+        manifest: &Manifest,
         mut checkpoint: VerifiedCheckpoint,
-        mut findings: TableFindings,
     ) -> Result<()> {
+        let (pool, positions) = (&self.pool, checkpoint.get_tail_positions());
+        let (download, mut findings) = try_join(
+            pool.download_tail(positions),
+            self.read_tables(manifest, &mut checkpoint),
+        )
+        .await?;
         let searcher = BatchSearcher::new(findings.search.take(), true);
-        findings
-            .hits
-            .extend(self.pool.read_tail(&mut checkpoint, searcher).await?);
+        let tail_hits =
+            (pool.search_tail(download, &mut checkpoint, searcher, &findings.hits)).await?;
+        findings.hits.extend(tail_hits);
+        self.commit_complete_sync(checkpoint, findings).await
+    }
+
+    async fn commit_complete_sync(
+        &self,
+        checkpoint: VerifiedCheckpoint,
+        findings: TableFindings,
+    ) -> Result<()> {
         let synced_block = SyncedBlock::from_cursor(&checkpoint.cursor);
         self.commit_tables(checkpoint, findings, Some(synced_block))
             .await

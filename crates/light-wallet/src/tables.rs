@@ -2,11 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
-use shardnote_pir::{BatchSlice, Capacity, Lookup, Manifest, Matches, list_tag_days};
+use shardnote_pir::{BatchSlice, Capacity, Lookup, Manifest, Matches, TailScope, list_tag_days};
 use shardnote_protocol::{
     encryption::{Output, OutputScanner},
     spend_context::CompleteGroups,
-    witness::TreeKind,
 };
 use shardnote_wallet_core::{account::Account, error::Result};
 
@@ -31,6 +30,7 @@ impl FetchedSlices {
     fn find_hits(
         &self,
         account: &Account,
+        tail: Option<TailScope>,
         tags: impl Iterator<Item = TagId>,
         groups: &mut CompleteGroups,
     ) -> Vec<Hit> {
@@ -38,8 +38,11 @@ impl FetchedSlices {
             .map(|tag| (tag.derive_lookup_key(account), tag))
             .collect();
         let mut hits = Vec::new();
-        for slice in self.0.values() {
-            let batch = BatchLocation::from_table(slice.leaf, slice.position, &slice.info);
+        // The first page of a tail also has earlier batches.
+        let first_position = tail.map_or(0, |tail| tail.first_position);
+        for (_, slice) in self.0.range((first_position, 0)..) {
+            let mut batch = BatchLocation::from_table(slice.leaf, slice.position, &slice.info);
+            batch.epoch = batch.epoch.filter(|_| tail.is_none());
             let (days, earlier_count) = (
                 list_tag_days(&account.genesis.timing, batch.save_time_ms),
                 hits.len(),
@@ -62,7 +65,7 @@ impl FetchedSlices {
             );
             if hits.len() > earlier_count {
                 let receipt_groups = slice.list_receipt_groups().into_iter();
-                groups.extend(receipt_groups.map(|(id, group)| ((TreeKind::Receipt, id), group)));
+                groups.extend(receipt_groups.map(|(id, group)| ((batch.tree(), id), group)));
             }
         }
         hits
@@ -118,7 +121,9 @@ impl<'a> TableReader<'a> {
         groups: &mut CompleteGroups,
     ) -> Result<Vec<Hit>> {
         let (pool, tables) = (self.pool, self.manifest.tag_tables().iter());
-        let mut table_searches = Vec::from_iter(tables.map(|table| TableSearch::new(&table.days)));
+        let is_minted = self.manifest.scope().tail().is_none();
+        let mut table_searches =
+            Vec::from_iter(tables.map(|table| TableSearch::new(&table.days, is_minted)));
         let mut hits = (self.fetch_hits(&mut table_searches, search, groups)).await?;
         if let Some(head) = search.head {
             self.fetch_transactions(head, &mut hits).await?;
@@ -169,7 +174,10 @@ impl<'a> TableReader<'a> {
         }
         self.fetch_rows(&row_indexes, NOTE_ROW_CAPACITY).await?;
         let account = &self.pool.context.account;
-        Ok(self.slices.find_hits(account, tags.into_iter(), groups))
+        let tail = self.manifest.scope().tail();
+        Ok(self
+            .slices
+            .find_hits(account, tail, tags.into_iter(), groups))
     }
 
     async fn look_up_tags(

@@ -1,5 +1,4 @@
-//! Reads the tail: the home shard's batches that it has not minted yet. That shows same-shard payments
-//! while the zone or the root is down.
+//! Downloads the blocks of the tail, however long it is, for a device that sends no query.
 
 use shardnote_protocol::{spend_context::LeafCounts, witness::TreeKind};
 use shardnote_wallet_core::{
@@ -110,7 +109,7 @@ impl TailReader {
 
 impl OperatorPool {
     /// Searches the tail of `checkpoint`, and adds the paths of the hits to it.
-    pub async fn read_tail(
+    pub async fn scan_tail(
         &self,
         checkpoint: &mut VerifiedCheckpoint,
         searcher: BatchSearcher,

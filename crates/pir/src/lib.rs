@@ -31,7 +31,7 @@ pub use client::{
     PayerRecordId, QueryError,
 };
 pub use geometry::Geometry;
-pub use manifest::{Cursor, Scope, TagTable};
+pub use manifest::{Cursor, Scope, TagTable, TailScope};
 pub use messages::{Method, PEER_COUNT};
 pub use note_row::BatchInfo;
 pub use records::{

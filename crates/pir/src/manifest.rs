@@ -31,6 +31,16 @@ pub enum Scope {
     Sync(Cursor),
     /// The closed tag tables after the cursor whose leaves are all minted, and their pages.
     ClosedDays(Cursor),
+    /// The tables of a shard's unminted batches. Leaves, pages and the window are those of its local tree.
+    Tail(TailScope),
+}
+
+/// The batches that a shard block has saved and not minted, from the local leaf at `first_position`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct TailScope {
+    pub shard: ShardId,
+    pub height: u64,
+    pub first_position: u64,
 }
 
 /// Determines a manifest. Each operator resolves it from its own tables.
@@ -88,6 +98,16 @@ pub(crate) struct ManifestContents {
     pub tag_tables: Vec<TagTable>,
     pub next_cursor: Cursor,
     pub is_complete: bool,
+}
+
+impl Scope {
+    /// Returns `None` if the tables are those of the receipt tree.
+    pub fn tail(self) -> Option<TailScope> {
+        match self {
+            Self::Tail(tail) => Some(tail),
+            Self::Sync(_) | Self::ClosedDays(_) => None,
+        }
+    }
 }
 
 impl TagTable {

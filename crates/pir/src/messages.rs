@@ -152,6 +152,13 @@ impl ManifestSubject {
         }
     }
 
+    /// Returns the scope of the manifest.
+    pub fn scope(self) -> Scope {
+        match self {
+            Self::Notes { scope, .. } | Self::PayerRecords(ManifestId { scope, .. }) => scope,
+        }
+    }
+
     /// Returns the leaf count that the window must reach.
     pub fn min_leaf_count(self) -> u64 {
         match self {

@@ -4,6 +4,7 @@
 //! holder of the archive, so a missed update costs time and never an answer.
 
 mod configurations;
+mod local_batches;
 mod seals;
 mod tree_reader;
 mod view;
@@ -25,6 +26,8 @@ use tokio::sync::watch;
 use tokio::time::Instant;
 
 use self::configurations::StartedConfigurations;
+pub use self::local_batches::BatchBlock;
+use self::local_batches::OldBatches;
 pub use self::seals::Seal;
 pub use self::tree_reader::TreeReader;
 pub use self::view::LedgerView;
@@ -53,6 +56,7 @@ pub struct Ledger {
     states: ChainMap<watch::Sender<Arc<ChainState>>>,
     window: RwLock<BlockWindow>,
     old_blocks: Cache<(ChainId, u64), Arc<FeedBlock>>,
+    old_batches: OldBatches,
     /// By chain, level and index.
     groups: Cache<(ChainId, u8, u64), Group>,
     source: Source,
@@ -68,6 +72,7 @@ impl Ledger {
                 genesis.timing.epoch_ms,
             ))),
             old_blocks: Cache::new(CACHED_BLOCK_COUNT),
+            old_batches: OldBatches::default(),
             groups: Cache::new(CACHED_GROUP_COUNT),
             genesis,
             source,

@@ -1,6 +1,7 @@
 //! The recent blocks of all chains. The oldest arrival leaves first.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,6 +11,7 @@ use shardnote_protocol::header::Header;
 use shardnote_protocol::tag::LookupKey;
 use tokio::time::Instant;
 
+use super::BatchBlock;
 use crate::feed::{Batch, FeedBlock};
 
 /// About 12 s of the peak. A payment is followed from its anchor, which is usually 2 s old.
@@ -41,6 +43,26 @@ impl BlockWindow {
         Some(&self.entries.get(&(chain, height))?.1)
     }
 
+    /// Returns the blocks of the shard `chain` whose batches are at `positions` of its local tree.
+    pub fn collect_batches(
+        &self,
+        chain: ChainId,
+        positions: &Range<u64>,
+    ) -> BTreeMap<u64, BatchBlock> {
+        let entries = self.entries.range((chain, 0)..=(chain, u64::MAX)).rev();
+        let batches = entries.filter_map(|(_, (_, (block, batch)))| {
+            Some((
+                block.proof.header.batch_header()?.index,
+                block,
+                batch.as_ref()?,
+            ))
+        });
+        (batches.skip_while(|(position, ..)| *position >= positions.end))
+            .take_while(|(position, ..)| *position >= positions.start)
+            .map(|(position, block, batch)| (position, (block.clone(), batch.clone())))
+            .collect()
+    }
+
     pub fn get_arrival_time(&self, chain: ChainId, height: u64) -> Option<Instant> {
         Some(self.entries.get(&(chain, height))?.0)
     }
@@ -64,7 +86,7 @@ impl BlockWindow {
     }
 }
 
-fn estimate_byte_count((block, batch): &Entry) -> usize {
+pub(super) fn estimate_byte_count((block, batch): &Entry) -> usize {
     /// The certificate, the map entry and the smallest batch tree.
     const FIXED_BYTE_COUNT: usize = 2048;
     /// An output's tree nodes take less than 48 bytes.

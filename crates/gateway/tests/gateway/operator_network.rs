@@ -211,15 +211,24 @@ impl OperatorNetwork {
         peers: [usize; 3],
         transaction_indexes: &[usize],
     ) -> Result<(), ReadError> {
+        (self.check_manifest(client, peers, self.request_manifest(), transaction_indexes)).await
+    }
+
+    /// Like [`Self::check_queries`], in the tables of the manifest that `exchange` requests.
+    pub async fn check_manifest(
+        &self,
+        client: &GatewayClient,
+        peers: [usize; 3],
+        exchange: ManifestExchange,
+        transaction_indexes: &[usize],
+    ) -> Result<(), ReadError> {
         let blocks = self.network.ledger.chains[&SHARD_CHAIN].blocks.iter();
         let transactions: Vec<_> = blocks.flat_map(|block| block.body.transactions()).collect();
         let outputs: Vec<&Output> = transaction_indexes
             .iter()
             .map(|&index| &transactions[index].effects.outputs[1])
             .collect();
-        let manifest = self
-            .run_exchange(client, peers, self.request_manifest())
-            .await?;
+        let manifest = self.run_exchange(client, peers, exchange).await?;
         let mut row_indexes = Vec::new();
         for (table_index, table) in manifest.tag_tables().iter().enumerate() {
             let keys = outputs

@@ -18,6 +18,7 @@ use tokio::task::JoinSet;
 use crate::fences::wait_for_fence;
 use crate::harness::*;
 use crate::operator_network::*;
+use crate::tails::count_downloaded_batches;
 
 const INGEST_NAMES: [&str; 4] = ["ingest-0a", "ingest-0b", "ingest-1a", "ingest-1b"];
 const SYNC_NAMES: [&str; 2] = ["sync-a", "sync-b"];
@@ -201,6 +202,25 @@ impl SplitOperator {
         };
         assert!(read_all(self.client()).await == read_all(&reference.client).await);
         wait_for_fence(network, self.client()).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn a_serving_process_has_a_short_tail_without_ingest() {
+    let mut split = SplitOperator::start().await;
+    split.wait_for_process("serving").await;
+    let network = &mut split.operators.network;
+    (0..3).for_each(|_| network.save_payments(SHARD, 2));
+    network.publish_blocks();
+    split.wait_for_process("serving").await;
+    // The feed has brought the new batches, and the first download the old ones.
+    for (positions, has_ingest) in [(0..4, true), (0..4, false), (20..23, false)] {
+        split
+            .processes
+            .retain(|name, _| has_ingest || !INGEST_NAMES.contains(name));
+        let network = &split.operators.network;
+        let count = count_downloaded_batches(network, split.client(), positions.clone()).await;
+        assert_eq!(count, Some(positions.count()));
     }
 }
 

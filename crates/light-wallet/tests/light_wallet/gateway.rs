@@ -61,6 +61,10 @@ pub enum Fault {
     LargeReplies,
     CorruptAnswers,
     OtherTables,
+    /// It swaps two tags in the download of a tail.
+    AlteredBatches,
+    /// It omits the last batch of that download.
+    OmittedBatches,
     /// It serves the home shard's checkpoint at this height.
     Stale {
         height: u64,
@@ -322,6 +326,18 @@ impl Transport for MemoryGateway {
                         get_height(request.shard),
                         epoch,
                     ))
+                }
+                "GetLocalBatches" => {
+                    let mut batches = ledger.build_short_tail(&decode_request(request));
+                    match (fault, &mut batches) {
+                        (Some(Fault::OmittedBatches), Some(batches)) => _ = batches.pop(),
+                        (Some(Fault::AlteredBatches), Some(batches)) => {
+                            let outputs = &mut batches[0].outputs;
+                            (outputs[0].tag, outputs[1].tag) = (outputs[1].tag, outputs[0].tag);
+                        }
+                        _ => {}
+                    }
+                    encode_reply(&batches)
                 }
                 "GetNetworkStatus" => encode_reply(&ledger.build_status(epoch).unwrap()),
                 "ListChainTips" => {

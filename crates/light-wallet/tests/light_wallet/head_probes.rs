@@ -115,13 +115,10 @@ async fn check_finds_a_move_in_the_tail() {
     assert_eq!(check_after_move_without_root(3).await, Some("wallet_moved"));
 }
 
-/// Trigger: A light wallet moves while its shard has over 32 unminted batches, as without the root.
-/// Effect: Until they are minted or it syncs, another device still issues requests and addresses.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the check has missed the move")]
 async fn check_finds_a_move_in_a_long_tail() {
     let error = check_after_move_without_root(40).await;
-    assert!(error.is_some(), "the check has missed the move");
+    assert_eq!(error, Some("wallet_moved"));
 }
 
 /// Rule LIGHT-8. The customer has paid the same tag key at another device, so its counter is 1.

@@ -13,10 +13,12 @@ use shardnote_protocol::{
     chain::{ChainId, ShardId},
     compact::{Checkpoint, CompactEpoch, NetworkStatus},
     digest::Digest,
+    encryption::CompactOutput,
     field::FieldElement,
     header::Header,
     settlement::Decision,
     spend_context::{LeafCounts, LeafPath, TreeUpdate},
+    tail::{CertifiedBatch, LocalBatchesRequest, MAX_DOWNLOAD_OUTPUT_COUNT},
     testing::TestNetwork,
     transaction::{Effects, Transaction},
     tree::{Frontier, Group, GroupId},
@@ -84,6 +86,11 @@ pub fn list_effects(block: &Block) -> impl Iterator<Item = &Effects> {
         .map(|transaction| &transaction.effects)
 }
 
+fn list_outputs(block: &Block) -> Vec<CompactOutput> {
+    let outputs = list_effects(block).flat_map(|effects| &effects.outputs);
+    outputs.map(|output| output.compact.clone()).collect()
+}
+
 fn get_root_body(block: &Block) -> &RootBody {
     match &block.body {
         Body::Root(body) => body,
@@ -120,14 +127,19 @@ impl Ledger {
         }
     }
 
-    /// Returns a copy of the chains, whose operators have no tables.
+    /// Returns a copy of the chains, whose operators have only the tables of the tails.
     pub fn copy_chains(&self) -> Self {
-        Self {
+        let copy = Self {
             chains: self.chains.clone(),
             receipts: self.receipts.clone(),
             trees: self.trees.clone(),
             ..Self::new(self.chains.network.clone())
+        };
+        for shard in copy.chains.network.genesis.list_shards() {
+            (copy.get_blocks(ChainId::Shard(shard)).iter())
+                .for_each(|block| copy.append_to_operators(block));
         }
+        copy
     }
 
     pub fn get_blocks(&self, chain: ChainId) -> &[Block] {
@@ -238,13 +250,24 @@ impl Ledger {
         self.chains.now_ms = now_ms;
     }
 
+    fn append_to_operators(&self, block: &Block) {
+        let ((shard, summary), height) =
+            (block.header.shard_summary().unwrap(), block.header.height);
+        let outputs = list_effects(block).flat_map(|effects| &effects.outputs);
+        let ciphertexts = outputs.map(|output| output.payer_ciphertext).collect();
+        (self.operators).append_shard_block(shard, height, ciphertexts);
+        let seal = &self.get_blocks(ChainId::Root)[summary.minted_epoch as usize];
+        let minted_count = (seal.body.root_contents())
+            .and_then(|contents| contents.shards.get(usize::from(shard.0)))
+            .map_or(0, |status| status.batch_count);
+        let batch = (block.header.batch_header()).map(|header| (header, list_outputs(block)));
+        (self.operators).append_tail_block(shard, height, batch, minted_count);
+    }
+
     fn index_shard_block(&mut self, shard: ShardId) {
         let chain = ChainId::Shard(shard);
         let block = self.chains.chains[&chain].blocks.last().unwrap();
-        let outputs = list_effects(block).flat_map(|effects| &effects.outputs);
-        let ciphertexts = outputs.map(|output| output.payer_ciphertext).collect();
-        self.operators
-            .append_shard_block(shard, block.header.height, ciphertexts);
+        self.append_to_operators(block);
         if let Some(batch) = block.header.batch_header() {
             self.trees
                 .get_mut(&chain)
@@ -299,6 +322,20 @@ impl Ledger {
             get_root_body(block),
             outputs.collect(),
         )
+    }
+
+    pub fn build_short_tail(&self, request: &LocalBatchesRequest) -> Option<Vec<CertifiedBatch>> {
+        let is_requested = |block: &&Block| {
+            (block.header.batch_header())
+                .is_some_and(|batch| request.positions.contains(&batch.index))
+        };
+        let blocks = self.get_blocks(ChainId::Shard(request.shard)).iter();
+        let batches = Vec::from_iter(blocks.filter(is_requested).map(|block| CertifiedBatch {
+            proof: self.certify_header(&block.header),
+            outputs: list_outputs(block),
+        }));
+        let output_count: usize = batches.iter().map(|batch| batch.outputs.len()).sum();
+        (output_count <= MAX_DOWNLOAD_OUTPUT_COUNT).then_some(batches)
     }
 
     pub fn build_status(&self, epoch: u64) -> Option<NetworkStatus> {

@@ -39,5 +39,6 @@ mod retries;
 mod revisions;
 mod spending;
 mod staleness;
+mod tails;
 mod tills;
 mod waiting;

@@ -186,7 +186,8 @@ impl MintedTree {
 }
 
 impl ManifestExchange {
-    /// `receipt_frontier` is that of a verified checkpoint of `home_shard`.
+    /// `receipt_frontier` is that of a verified checkpoint of `home_shard`. For [`Scope::Tail`], the
+    /// checkpoint's local tree replaces the receipt tree, here and in the manifest's methods.
     pub fn new(scope: Scope, home_shard: ShardId, receipt_frontier: &Frontier) -> Self {
         let subject = ManifestSubject::Notes {
             scope,
@@ -242,6 +243,11 @@ impl Manifest {
     /// [`Self::next_cursor`] continues this one.
     pub fn is_complete(&self) -> bool {
         self.attested.contents.is_complete
+    }
+
+    /// Returns the scope that the wallet has requested.
+    pub fn scope(&self) -> Scope {
+        self.attested.id.scope
     }
 
     /// Returns the cursor after every tag table has been read.

@@ -11,7 +11,7 @@ use shardnote_protocol::chain::ShardId;
 
 use super::{
     Result, catalog::TagRange, note_table::PageIndex, rows::Table, source::PreparedLeaf,
-    tag_table::TagHeader,
+    tag_table::TagHeader, tail::TailKey,
 };
 
 /// The memory of an entry besides its value's heap data.
@@ -30,6 +30,7 @@ pub(super) enum CacheKey {
     PayerTable { end: u64, shard: ShardId },
     TagTable(TagRange),
     TagHeader(TagRange),
+    Tail(ShardId, TailKey),
 }
 
 pub(super) trait CacheValue: Any + Send + Sync {

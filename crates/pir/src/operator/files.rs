@@ -16,13 +16,14 @@ use std::{
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use shardnote_protocol::digest::Digest;
+use shardnote_protocol::{chain::ShardId, digest::Digest};
 
 const FILE_EXTENSION: &str = "v2";
 /// The extensions of the files of earlier releases, and of interrupted writes.
 const OBSOLETE_EXTENSIONS: [&str; 2] = ["v1", "tmp"];
-/// The tag tables of release 0.3.0. The notes files hold all that their successors need.
-const OBSOLETE_PREFIX: &str = "tags-";
+/// The tag tables of release 0.3.0, whose successors need only the notes files, and the tails of an
+/// earlier process, whose blocks a recovery may have abandoned.
+const OBSOLETE_PREFIXES: [&str; 2] = ["tags-", "tail-"];
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize)]
 pub(super) enum FileName {
@@ -32,6 +33,8 @@ pub(super) enum FileName {
     PayerRecords { page_index: u64 },
     /// The sections are the header and the rows of the tag table that a page closed.
     Tags { page_index: u64, day: u64 },
+    /// The sections are the note table, the index and the payer table of a page of a shard's tail.
+    Tail { shard: ShardId, page_index: u64 },
 }
 
 /// The directory in which a gateway keeps its permanent tables.
@@ -62,10 +65,8 @@ impl TableDirectory {
             if OBSOLETE_EXTENSIONS
                 .iter()
                 .any(|&obsolete| extension == obsolete)
-                || entry
-                    .file_name()
-                    .to_string_lossy()
-                    .starts_with(OBSOLETE_PREFIX)
+                || (OBSOLETE_PREFIXES.iter())
+                    .any(|prefix| entry.file_name().to_string_lossy().starts_with(prefix))
             {
                 fs::remove_file(file_path)?;
             }
@@ -78,6 +79,7 @@ impl TableDirectory {
             FileName::Notes { page_index } => format!("notes-{page_index}"),
             FileName::PayerRecords { page_index } => format!("payer-records-{page_index}"),
             FileName::Tags { page_index, day } => format!("tag-buckets-{page_index}-{day}"),
+            FileName::Tail { shard, page_index } => format!("tail-{}-{page_index}", shard.0),
         };
         self.0.join(stem).with_extension(FILE_EXTENSION)
     }
@@ -144,11 +146,12 @@ impl TableFiles {
         let get_page_index = |name: &FileName| match *name {
             FileName::Notes { page_index }
             | FileName::PayerRecords { page_index }
-            | FileName::Tags { page_index, .. } => page_index,
+            | FileName::Tags { page_index, .. } => Some(page_index),
+            FileName::Tail { .. } => None,
         };
         self.lock_unrepaired_files()
             .iter()
-            .map(get_page_index)
+            .filter_map(get_page_index)
             .collect()
     }
 
@@ -206,6 +209,14 @@ impl TableFiles {
             tracing::error!(?path, %error, "a table file is damaged; rebuilding it from the archive");
         }
         result.ok()
+    }
+
+    /// Removes a file of a tail. If that fails, the next start removes it.
+    pub fn remove_file(&self, name: FileName) {
+        if let Some(directory) = &self.directory {
+            drop(fs::remove_file(directory.get_path(name)));
+        }
+        self.lock_unrepaired_files().remove(&name);
     }
 
     /// Stores a file atomically, and returns whether that succeeded. A failure is counted.

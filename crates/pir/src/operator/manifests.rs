@@ -41,6 +41,10 @@ impl ResolvedManifest {
 
 impl Tables {
     pub(super) fn resolve_manifest(&self, id: ManifestId) -> Result<ResolvedManifest> {
+        let cursor = match id.scope {
+            Scope::Sync(cursor) | Scope::ClosedDays(cursor) => cursor,
+            Scope::Tail(scope) => return self.resolve_tail_manifest(id, scope),
+        };
         let page_size = self.geometry.page_size();
         let state = self.read_state();
         let Selection {
@@ -48,7 +52,7 @@ impl Tables {
             tag_ranges,
             next_cursor,
             is_complete,
-        } = self.select_tables(&state, id)?;
+        } = self.select_tables(&state, id, cursor)?;
         let complete_pages = page_indexes.start..page_indexes.end.min(id.window_end / page_size);
         let summaries = complete_pages
             .clone()
@@ -126,7 +130,7 @@ impl Tables {
         }
     }
 
-    fn select_tables(&self, state: &State, id: ManifestId) -> Result<Selection> {
+    fn select_tables(&self, state: &State, id: ManifestId, cursor: Cursor) -> Result<Selection> {
         self.check_manifest_id(id)?;
         state.require_leaf_count(id.window_end)?;
         let (catalog, page_size) = (&state.catalog, self.geometry.page_size());
@@ -134,7 +138,6 @@ impl Tables {
             .window_end
             .div_ceil(page_size)
             .min(id.minted_page_count + 1);
-        let (Scope::Sync(cursor) | Scope::ClosedDays(cursor)) = id.scope;
         let (first_page, closed_page_count) = match cursor {
             Cursor::FirstDay(_) => (0, 0),
             Cursor::FirstLeaf(position) => (position / page_size, 0),

@@ -22,8 +22,9 @@ mod source;
 mod span_rows;
 mod tables;
 mod tag_table;
+mod tail;
 
-use shardnote_protocol::encoding::DecodeError;
+use shardnote_protocol::{chain::ShardId, encoding::DecodeError};
 
 pub use self::{
     answer::{Job, JobInfo, MAX_BATCH_JOB_COUNT, PassKey},
@@ -31,6 +32,7 @@ pub use self::{
     protocol::{OperatorIdentity, PeerAnswers, combine_answers},
     source::{EpochSource, SealedEpoch},
     tables::{TableMetrics, Tables},
+    tail::{LocalBatch, TailSource},
 };
 
 /// Why an operator cannot answer a request.
@@ -51,6 +53,10 @@ pub enum TableError {
         "window_end={window_end} is not the leaf count of a recent seal; request a new manifest"
     )]
     UnknownWindow { window_end: u64 },
+    #[error(
+        "the tables lack page_count={page_count} pages of the unminted batches of shard={shard}"
+    )]
+    TailNotBuilt { shard: ShardId, page_count: usize },
     #[error("the gateway keeps no record table with the leaf at position={position}")]
     NoRecordTable { position: u64 },
     #[error("a table cannot be built from the archive: {0}")]

@@ -92,10 +92,15 @@ impl ManifestRequest {
                 "home_shard={home_shard} does not exist"
             )));
         }
-        let id = self
-            .subject
-            .derive_id(home_shard, tables.geometry.page_size(), window_end);
-        tables.read_state().require_leaf_count(id.window_end)?;
+        let subject = self.subject;
+        let id = if subject.scope().tail().is_some() {
+            let page_size = tables.tail_geometry().page_size();
+            subject.derive_id(home_shard, page_size, subject.min_leaf_count())
+        } else {
+            let id = subject.derive_id(home_shard, tables.geometry.page_size(), window_end);
+            tables.read_state().require_leaf_count(id.window_end)?;
+            id
+        };
         Ok((id, create_peer_requests(self.peers, PeerTask::Attest(id))))
     }
 }
@@ -128,12 +133,13 @@ impl Tables {
         let contents = self.resolve_manifest(id)?.contents;
         let end_page = contents.first_page + contents.pages.len() as u64;
         let minted_pages = contents.first_page..end_page.min(id.minted_page_count);
-        let page_siblings = match id.payer_shard {
-            None => self
+        let page_siblings = match (id.payer_shard, id.scope.tail()) {
+            (None, Some(tail)) => self.list_tail_page_siblings(tail.shard, minted_pages)?,
+            (None, None) => self
                 .read_state()
                 .catalog
                 .list_page_siblings(minted_pages, id.minted_page_count),
-            Some(_) => Vec::new(),
+            (Some(_), _) => Vec::new(),
         };
         Ok(ManifestReply {
             id,

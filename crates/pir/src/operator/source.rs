@@ -6,7 +6,7 @@ use shardnote_protocol::{
     settlement::Decision, tag::LookupKey,
 };
 
-use super::Result;
+use super::{Result, TailSource};
 use crate::{note_row::BatchInfo, range_tree::RangeTree, table::PayerCiphertext};
 
 /// A finalized root block with the outputs that it decided.
@@ -24,7 +24,7 @@ pub struct SealedEpoch {
 }
 
 /// The archive of a gateway. Both methods may block, but do not wait for missing blocks.
-pub trait EpochSource: Send + Sync {
+pub trait EpochSource: TailSource {
     /// Returns one or more epochs from `first_epoch`, without omitting one that has batches.
     fn read_epochs(&self, first_epoch: u64) -> Result<Vec<SealedEpoch>>;
 

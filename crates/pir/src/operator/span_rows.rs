@@ -4,7 +4,10 @@ use std::{ops::Range, sync::Arc};
 
 use shardnote_protocol::{chain::ShardId, digest::Digest};
 
-use super::{Result, TableError, cache::CacheKey, catalog::TagRange, rows::Table, tables::Tables};
+use super::{
+    Result, TableError, cache::CacheKey, catalog::TagRange, rows::Table, tables::Tables,
+    tail::TailTable,
+};
 use crate::{manifest::TableId, messages::Span, shape::Layout, table::TableSequence};
 
 /// A sequence of tables, in which a leaf count names each table.
@@ -13,6 +16,7 @@ pub(super) enum TableKind {
     Notes,
     PayerRecords(ShardId),
     Tags(TagRange),
+    Tail(ShardId, TailTable),
 }
 
 /// The rows of one span.
@@ -31,6 +35,7 @@ impl TableKind {
             Self::Notes => CacheKey::NoteTable { end },
             Self::PayerRecords(shard) => CacheKey::PayerTable { end, shard },
             Self::Tags(range) => CacheKey::TagTable(range),
+            Self::Tail(shard, table) => return tables.is_tail_table_cached(shard, table, end),
         })
     }
 
@@ -39,7 +44,19 @@ impl TableKind {
             Self::Notes => tables.get_note_table(end),
             Self::PayerRecords(shard) => tables.get_payer_table(end, shard),
             Self::Tags(range) => tables.get_tag_table(range),
+            Self::Tail(shard, table) => tables.get_tail_table(shard, table, end),
         }
+    }
+
+    /// Returns the same kind of table of the tail of `shard`.
+    fn to_tail(self, shard: ShardId) -> Self {
+        let table = match self {
+            Self::Notes => TailTable::Notes,
+            Self::PayerRecords(_) => TailTable::PayerRecords,
+            Self::Tags(range) => TailTable::Tags(range),
+            Self::Tail(_, table) => table,
+        };
+        Self::Tail(shard, table)
     }
 }
 
@@ -100,7 +117,7 @@ impl Tables {
         };
         Ok(SpanRows {
             manifest_digest: contents.compute_digest(),
-            kind,
+            kind: (id.scope.tail()).map_or(kind, |tail| kind.to_tail(tail.shard)),
             rows: tables.get_span_rows(span_index).ok_or_else(create_error)?,
             tables,
             table_ends,

@@ -3,6 +3,7 @@
 mod ledger;
 mod operators;
 mod records;
+mod tails;
 
 pub use self::{
     ledger::{SyntheticBatch, SyntheticLedger, create_output, derive_payer_ciphertext},

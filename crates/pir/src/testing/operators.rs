@@ -13,6 +13,7 @@ use shardnote_protocol::{
     operator::OperatorKey,
 };
 
+use super::tails::LocalChain;
 use crate::{
     Exchange, Geometry, Method, Operators, PayerCiphertext, QueryError,
     messages::{ManifestRequest, PeerRequest, PeerTask, PublicKeyBytes, QueryRequest},
@@ -43,6 +44,7 @@ pub enum Fault {
 pub struct MemorySource {
     epochs: Mutex<BTreeMap<u64, SealedEpoch>>,
     shard_blocks: Mutex<BTreeMap<(ShardId, u64), Vec<PayerCiphertext>>>,
+    pub(super) local_chains: Mutex<BTreeMap<ShardId, LocalChain>>,
 }
 
 /// Operators with distinct keys. Honest operators build equal tables, so these share one copy.
@@ -54,7 +56,7 @@ pub struct MemoryOperators {
     faults: Mutex<Vec<Option<Fault>>>,
 }
 
-fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+pub(super) fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().expect("no holder panics")
 }
 
@@ -63,6 +65,7 @@ impl MemorySource {
     pub fn clear(&self) {
         lock(&self.epochs).clear();
         lock(&self.shard_blocks).clear();
+        lock(&self.local_chains).clear();
     }
 
     fn get_height(&self, shard: ShardId) -> u64 {

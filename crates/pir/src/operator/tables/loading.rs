@@ -323,7 +323,11 @@ impl Tables {
     }
 
     /// Only shard blocks hold payer ciphertexts, so this needs the archive to have reached them.
-    fn build_payer_table(&self, index: &PageIndex, shard: ShardId) -> Result<Table> {
+    pub(in crate::operator) fn build_payer_table(
+        &self,
+        index: &PageIndex,
+        shard: ShardId,
+    ) -> Result<Table> {
         let mut records = Vec::new();
         let batches = Vec::from_iter(index.batches.iter().filter(|batch| batch.shard == shard));
         let max_output_count = (batches.iter().map(|batch| batch.output_count)).fold(1, u16::max);

@@ -15,11 +15,14 @@ use super::{
     load_budget::LoadBudget,
     seals::Seals,
     source::{EpochSource, SealedEpoch},
+    tail::TailState,
 };
 use crate::geometry::Geometry;
 
 /// One part in this many of the memory is for the tables that passes load while the cache is full.
 const LOAD_BUDGET_DIVISOR: u64 = 8;
+/// One part in this many is for the tables of the tails that the next blocks supersede.
+const TAIL_CACHE_DIVISOR: u64 = 16;
 /// With more new pages than this, appending waits for the disk.
 const MAX_UNWRITTEN_PAGE_COUNT: u64 = 4;
 
@@ -47,9 +50,10 @@ pub(super) struct State {
 pub struct Tables {
     pub(super) genesis: Arc<Genesis>,
     pub(super) geometry: Geometry,
-    source: Arc<dyn EpochSource>,
-    files: TableFiles,
-    cache: TableCache,
+    pub(super) source: Arc<dyn EpochSource>,
+    pub(super) files: TableFiles,
+    pub(super) cache: TableCache,
+    pub(super) tails: TailState,
     pub(super) load_budget: LoadBudget,
     state: RwLock<State>,
 }
@@ -76,7 +80,10 @@ impl Tables {
             geometry,
             source,
             files: TableFiles::new(directory, checksum_key),
-            cache: TableCache::new(cache_bytes - cache_bytes / LOAD_BUDGET_DIVISOR),
+            cache: TableCache::new(
+                cache_bytes - cache_bytes / LOAD_BUDGET_DIVISOR - cache_bytes / TAIL_CACHE_DIVISOR,
+            ),
+            tails: TailState::new(cache_bytes / TAIL_CACHE_DIVISOR),
             load_budget: LoadBudget::new(cache_bytes / LOAD_BUDGET_DIVISOR),
         };
         tables.load_stored_pages();
@@ -97,7 +104,7 @@ impl Tables {
     pub fn metrics(&self) -> TableMetrics {
         TableMetrics {
             leaf_count: self.leaf_count(),
-            cache_bytes: self.cache.byte_count(),
+            cache_bytes: self.cache.byte_count() + self.tails.byte_count(),
             damaged_file_count: self.files.damaged_file_count.load(Ordering::Relaxed),
             unrepaired_file_count: self.list_unrepaired_pages().len() as u64,
             failed_write_count: self.files.failed_write_count.load(Ordering::Relaxed),
