@@ -342,7 +342,7 @@ impl GatewayClient {
         request: &RecordRequest,
     ) -> Result<ResponseStream<RecordReply>, ApiError> {
         let replies = self
-            .stream_with_payload("/shardnote.v1.Records/FollowRecords", request)
+            .stream_with_payload("/shardnote.v1.Records/StreamRecords", request)
             .await?;
         Ok(self.key_changes.complete_stream(replies))
     }

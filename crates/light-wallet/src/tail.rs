@@ -1,6 +1,6 @@
 //! Downloads the blocks of the tail, however long it is, for a device that sends no query.
 
-use shardnote_protocol::{spend_context::LeafCounts, witness::TreeKind};
+use shardnote_protocol::witness::TreeKind;
 use shardnote_wallet_core::{
     error::{Result, WalletError},
     store::SyncedBlock,
@@ -10,7 +10,7 @@ use crate::{
     blocks::{
         Batch, BatchSearcher, PathCollector, attach_transactions, find_purchases, list_outputs,
     },
-    checkpoint::{VerifiedCheckpoint, get_leaf_counts},
+    checkpoint::VerifiedCheckpoint,
     hit::{BatchLocation, Hit},
     operators::{DECODING_TICKS_PER_EPOCH, OperatorPool},
 };
@@ -85,25 +85,6 @@ impl TailReader {
             ledger_time_ms: header.ledger_time_ms(),
         };
         Ok((hits, last_block))
-    }
-
-    /// Adds the groups that the unread segments complete above the read ones to `checkpoint`, so that
-    /// the hits so far can be committed. Rule LIGHT-4: the request does not depend on the hits.
-    pub async fn fetch_later_groups(
-        &self,
-        pool: &OperatorPool,
-        checkpoint: &mut VerifiedCheckpoint,
-    ) -> Result<()> {
-        let (frontier, height) = (&self.paths.frontier, checkpoint.cursor.height());
-        let counts = LeafCounts {
-            local: frontier.leaf_count(),
-            ..get_leaf_counts(&checkpoint.cursor)
-        };
-        (checkpoint.groups).extend(pool.fetch_groups(counts, height).await?);
-        let expected_frontier = checkpoint.rewind_frontier(TreeKind::Local, counts.local);
-        (expected_frontier.as_ref() == Some(frontier))
-            .then_some(())
-            .ok_or(WalletError::ConflictingBlock { height })
     }
 }
 

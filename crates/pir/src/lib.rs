@@ -36,7 +36,8 @@ pub use messages::{Method, PEER_COUNT};
 pub use note_row::BatchInfo;
 pub use records::{
     CohortRequest, GatewayProgress, MAX_SLOT_COUNT, MAX_STREAM_EPOCH_COUNT, Record, RecordProgress,
-    RecordQuery, RecordReader, RecordReply, RecordRequest, RecordUpdate, TableAnswer,
+    RecordQuery, RecordReader, RecordReply, RecordRequest, RecordUpdate, TableAnswer, TailAnswers,
+    TailRange, TailRequest,
 };
 pub use table::PayerCiphertext;
 pub use tag_row::{GROUP_OCCURRENCE_COUNT, Lookup, list_tag_days};

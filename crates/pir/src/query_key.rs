@@ -24,7 +24,7 @@ use crate::{
 const EXPORTER_CONTEXT: &[u8] = b"shardnote 2 query key";
 
 /// The secret that HPKE exports (RFC 9180: base mode, X25519, HKDF-SHA256).
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct QueryKey(Zeroizing<[u8; 32]>);
 
 /// Separates the streams of one key.

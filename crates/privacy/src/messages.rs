@@ -25,7 +25,7 @@ const WALLET_METHODS: [&str; 6] = [
     "/SubmitAndFollow",
     "/GetManifest",
     "/Query",
-    "/FollowRecords",
+    "/StreamRecords",
 ];
 
 /// The calls of each kind of client, with their responses.
@@ -127,7 +127,7 @@ impl Recordings {
         let has_sync_key =
             |message| decode_request::<PeerRequest>(message, "/AnswerPeer").is_some();
         let has_wait_key =
-            |message| decode_request::<CohortRequest>(message, "/AnswerCohort").is_some();
+            |message| decode_request::<CohortRequest>(message, "/StreamCohortAnswers").is_some();
         ensure!(
             messages.iter().any(has_sync_key) && messages.iter().any(has_wait_key),
             "no recorded operator forwarded the query keys of both a sync and a wait to a peer"

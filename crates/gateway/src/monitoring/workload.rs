@@ -50,6 +50,8 @@ pub struct WorkloadMetrics {
     pub record_refusals: CauseCounters,
     pub record_passes: PassCounters,
     pub catch_up_passes: PassCounters,
+    pub tail_passes: PassCounters,
+    pub tail_stream_ends: CauseCounters,
     pub peer_stream_ends: CauseCounters,
     peer_seconds: Family<[(&'static str, String); 2], Counter<f64, AtomicU64>>,
     pub table_passes: PassCounters,
@@ -149,6 +151,12 @@ impl WorkloadMetrics {
         let registry = registry.sub_registry_with_prefix("record");
         self.record_passes.register(registry);
         (self.catch_up_passes).register(registry.sub_registry_with_prefix("catch_up"));
+        (self.tail_passes).register(registry.sub_registry_with_prefix("tail"));
+        registry.register(
+            "tail_stream_ends",
+            "Streams of wallets that have ended while they read tail tables",
+            self.tail_stream_ends.0.clone(),
+        );
         registry.register(
             "peer_seconds",
             "Time for which the gateways of other operators were not current",

@@ -4,9 +4,11 @@ use std::sync::Arc;
 
 use shardnote_pir::operator::records::{SealedBatch, TableBuilder};
 use shardnote_protocol::chain::{ChainId, ShardId};
+use shardnote_protocol::settlement::Decision;
 use tokio::task::spawn_blocking;
 
 use super::{RecordState, Task};
+use crate::feed::Batch;
 use crate::ledger::Ledger;
 
 /// A new builder starts this many seals before the newest. They end a tick, so that streams can start
@@ -15,6 +17,15 @@ const REPLAYED_SEAL_COUNT: u64 = 8;
 /// A feed that is further behind skips a chain's blocks, which expires every stream. At the peak they
 /// cover 51 s, which is longer than a stream lasts.
 const MAX_BACKLOG_BLOCK_COUNT: u64 = 512;
+
+pub(super) fn create_sealed_batch<'a>(decision: &'a Decision, batch: &'a Batch) -> SealedBatch<'a> {
+    SealedBatch {
+        decision,
+        outputs: &batch.outputs,
+        lookup_keys: &batch.lookup_keys,
+        tree: (!batch.outputs.is_empty()).then(|| batch.tree()),
+    }
+}
 
 pub(super) async fn follow_seals(ledger: Arc<Ledger>, state: Arc<RecordState>) -> Task {
     loop {
@@ -30,13 +41,11 @@ pub(super) async fn follow_seals(ledger: Arc<Ledger>, state: Arc<RecordState>) -
             let (state, arrival_time) =
                 (state.clone(), ledger.get_arrival_time(ChainId::Root, epoch));
             let append_seal = move || {
-                let batches = seal.batches.iter().map(|(decision, batch)| SealedBatch {
-                    decision,
-                    outputs: &batch.outputs,
-                    lookup_keys: &batch.lookup_keys,
-                    tree: (!batch.outputs.is_empty()).then(|| batch.tree()),
-                });
+                let batches = (seal.batches.iter())
+                    .map(|(decision, batch)| create_sealed_batch(decision, batch));
                 let (header, statuses) = (&seal.status.proof.header, &seal.status.shards);
+                (state.lock_tails())
+                    .append_seal(header, seal.batches.iter().map(|(decision, _)| *decision));
                 if let Some(seal) = builder.append_seal(header, statuses, batches) {
                     state.append_seal(seal, arrival_time);
                 }
@@ -67,6 +76,7 @@ pub(super) async fn follow_shard(
         let append_blocks = move || {
             // After a block that cannot be read, streams start at the next one.
             for proof in heights.flat_map(|height| ledger.read_header_proof(chain, height)) {
+                (state.lock_tails()).append_shard_block(&proof.header, state.measure_age());
                 state.write_ledger().append_shard_block(proof);
             }
         };

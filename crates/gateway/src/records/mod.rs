@@ -9,10 +9,11 @@ mod measurement;
 mod passes;
 mod peers;
 mod schedule;
+mod tail;
 
 use std::convert::Infallible;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, RwLock, RwLockReadGuard, RwLockWriteGuard};
+use std::sync::{Arc, Mutex, MutexGuard, RwLock, RwLockReadGuard, RwLockWriteGuard};
 use std::time::Duration;
 
 use futures::stream::BoxStream;
@@ -25,6 +26,7 @@ use shardnote_pir::messages::PeerFailure;
 use shardnote_pir::operator::OperatorIdentity;
 use shardnote_pir::operator::records::{
     Admission, CheckpointStream, DOWN_EPOCH_PERCENTAGE, EntryFailure, PreparedSeal, RecentLedger,
+    TailLedger,
 };
 use shardnote_pir::{
     CohortRequest, MAX_SLOT_COUNT, MAX_STREAM_EPOCH_COUNT, RecordReply, RecordRequest,
@@ -40,6 +42,7 @@ use tonic::{Request, Response, Status};
 use self::cohorts::{CohortRunner, NewMember};
 use self::passes::PassQueue;
 use self::peers::CohortPeers;
+use self::tail::TailService;
 use crate::GatewayError;
 use crate::chains::ChainStarter;
 use crate::ledger::Ledger;
@@ -60,6 +63,8 @@ type Task = Result<Infallible, GatewayError>;
 /// The recent tables and checkpoints.
 struct RecordState {
     ledger: RwLock<RecentLedger>,
+    /// It is locked before `ledger`.
+    tails: Mutex<TailLedger>,
     created_at: Instant,
     /// Changes with each seal that adds a table.
     table_end: watch::Sender<u64>,
@@ -90,6 +95,7 @@ pub struct RecordService {
     identity: Arc<OperatorIdentity>,
     passes: PassQueue,
     peers: Arc<CohortPeers>,
+    tail: Arc<TailService>,
     new_members: mpsc::Sender<NewMember>,
     /// Each slot counts as one byte.
     capacity: SharedCapacity,
@@ -102,6 +108,10 @@ impl RecordState {
 
     fn write_ledger(&self) -> RwLockWriteGuard<'_, RecentLedger> {
         self.ledger.write().expect("no holder panics")
+    }
+
+    fn lock_tails(&self) -> MutexGuard<'_, TailLedger> {
+        self.tails.lock().expect("no holder panics")
     }
 
     fn measure_age(&self) -> Duration {
@@ -155,7 +165,14 @@ impl RecordService {
         tasks: &mut JoinSet<Task>,
         chains: &mut ChainStarter,
     ) -> Self {
-        let service = Self::new(network, operator_key, client_options, workers, tasks);
+        let service = Self::new(
+            network,
+            operator_key,
+            client_options,
+            workers,
+            Some(ledger.clone()),
+            tasks,
+        );
         tasks.spawn(feed::follow_seals(ledger.clone(), service.state.clone()));
         let (ledger, state) = (ledger.clone(), service.state.clone());
         chains.add_following_part(move |chain| match chain {
@@ -174,16 +191,19 @@ impl RecordService {
         operator_key: &OperatorKey,
         client_options: &ClientOptions,
         workers: &WorkerContext,
+        ledger: Option<Arc<Ledger>>,
         tasks: &mut JoinSet<Task>,
     ) -> Self {
         let genesis = &network.genesis;
+        let epoch = Duration::from_millis(genesis.timing.epoch_ms);
         let state = Arc::new(RecordState {
             ledger: RwLock::new(RecentLedger::new(genesis.timing.epoch_ms)),
             table_end: watch::Sender::new(0),
             feed_delay_ms: AtomicU64::new(0),
             catch_up_deadline_ms: AtomicU64::new(0),
+            tails: Mutex::new(TailLedger::new(epoch)),
             created_at: Instant::now(),
-            epoch: Duration::from_millis(genesis.timing.epoch_ms),
+            epoch,
             metrics: workers.metrics.clone(),
         });
         let passes = PassQueue::start(state.clone(), &workers.scheduler, tasks);
@@ -202,7 +222,9 @@ impl RecordService {
         };
         let (new_members, receiver) = mpsc::channel(MAX_NEW_MEMBER_COUNT);
         tasks.spawn(Arc::new(runner).start_cohorts(receiver));
+        let scheduler = workers.scheduler.clone();
         Self {
+            tail: TailService::start(state.clone(), ledger, peers.clone(), scheduler, tasks),
             state,
             identity: Arc::new(OperatorIdentity::new(*genesis.id(), operator_key.clone())),
             passes,
@@ -309,11 +331,11 @@ impl RecordService {
 
 #[tonic::async_trait]
 impl records_server::Records for RecordService {
-    type FollowRecordsStream = PayloadStream;
-    type AnswerCohortStream = PayloadStream;
+    type StreamRecordsStream = PayloadStream;
+    type StreamCohortAnswersStream = PayloadStream;
     type FollowProgressStream = PayloadStream;
 
-    async fn follow_records(
+    async fn stream_records(
         &self,
         request: Request<Payload>,
     ) -> Result<Response<PayloadStream>, Status> {
@@ -326,9 +348,12 @@ impl records_server::Records for RecordService {
                 let _ = &reservation;
                 Ok(Payload::from_value(&reply))
             });
-            return Ok(Response::new(replies.boxed()));
+            let replies = self.tail.amend_replies(&request, replies);
+            return Ok(Response::new(replies.map(|reply| Ok(reply?)).boxed()));
         }
         let (replies, mut receiver) = mpsc::channel(MAX_UNSENT_REPLY_COUNT);
+        let cohort_replies = stream::poll_fn(move |context| receiver.poll_recv(context));
+        let amended_replies = self.tail.amend_replies(&request, cohort_replies);
         let member = NewMember {
             request,
             slot_count,
@@ -341,12 +366,11 @@ impl records_server::Records for RecordService {
             ApiError::Overloaded { detail }
         })?;
         self.state.metrics.record_streams.inc();
-        let replies = stream::poll_fn(move |context| receiver.poll_recv(context));
-        let replies = replies.map(|reply| Ok(reply?));
+        let replies = amended_replies.map(|reply| Ok(reply?));
         Ok(Response::new(replies.boxed()))
     }
 
-    async fn answer_cohort(
+    async fn stream_cohort_answers(
         &self,
         request: Request<Payload>,
     ) -> Result<Response<PayloadStream>, Status> {
@@ -371,6 +395,18 @@ impl records_server::Records for RecordService {
             Ok(Payload::from_value(&message?))
         });
         Ok(Response::new(messages.boxed()))
+    }
+
+    async fn answer_tail(&self, request: Request<Payload>) -> Result<Response<Payload>, Status> {
+        // The caller chooses the tables, and so how much this process builds.
+        if get_client_quota(&request)?.operator().is_none() {
+            let detail = "only an operator may call AnswerTail".into();
+            return Err(ApiError::Rejected { detail }.into());
+        }
+        let (request, identity) = (decode_request(request.get_ref())?, self.identity.clone());
+        Ok(Response::new(
+            self.tail.clone().answer_request(identity, request).await?,
+        ))
     }
 
     async fn follow_progress(

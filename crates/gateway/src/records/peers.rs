@@ -5,22 +5,26 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use futures::{StreamExt, TryFutureExt, stream};
 use shardnote_api::{ApiError, ClientOptions, GatewayClient};
-use shardnote_pir::operator::records::{Condition, PeerConditions, PeerTracker};
+use shardnote_pir::messages::PublicKeyBytes;
+use shardnote_pir::operator::records::{
+    Condition, PeerConditions, PeerTracker, STALL_EPOCH_PERCENTAGE,
+};
 use shardnote_pir::{CohortRequest, GatewayProgress, TableAnswer};
 use shardnote_protocol::network::Network;
 use shardnote_protocol::operator::OperatorKey;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::passes::{AnswerStream, PassQueue};
 use super::{RecordState, Task};
 use crate::committee::OperatorGateways;
 use crate::monitoring::WorkloadMetrics;
 
-const ANSWER_COHORT_METHOD: &str = "/shardnote.v1.Records/AnswerCohort";
+const STREAM_COHORT_ANSWERS_METHOD: &str = "/shardnote.v1.Records/StreamCohortAnswers";
 const FOLLOW_PROGRESS_METHOD: &str = "/shardnote.v1.Records/FollowProgress";
 const CHECKS_PER_EPOCH: u32 = 20;
 const RECONNECTS_PER_EPOCH: u32 = 4;
@@ -130,6 +134,45 @@ impl CohortPeers {
             Ok(Some((source.receive_message().await?, source)))
         });
         messages.boxed()
+    }
+
+    /// Calls `method` at the timely gateway of an operator that `route` selects, and after a failure at
+    /// the next ones. Returns `None` if none answers within the time that a peer may stall.
+    pub async fn call_operator<T: BorshDeserialize>(
+        &self,
+        operator_key: &PublicKeyBytes,
+        route: usize,
+        method: &'static str,
+        request: &(impl BorshSerialize + Sync),
+    ) -> Option<T> {
+        let conditions = self.conditions();
+        let operator_index =
+            (conditions.operators.iter()).position(|(key, _)| key == operator_key)?;
+        let get_condition = |conditions: &PeerConditions, index: usize| {
+            conditions.operators[operator_index].1[index].condition
+        };
+        let mut indexes = Vec::from_iter(0..conditions.operators[operator_index].1.len());
+        let first_index = route.checked_rem(indexes.len())?;
+        indexes.rotate_left(first_index);
+        indexes.sort_by_key(|&index| get_condition(&conditions, index).max(Condition::Recovering));
+        let call_gateways = async {
+            for index in indexes {
+                let client = self.get_client((operator_index, index));
+                tokio::select! {
+                    biased;
+                    () = self.wait_for_conditions(|new| get_condition(new, index) == Condition::Down) => {}
+                    result = client.call_with_payload(method, request, Duration::ZERO) => {
+                        if let Ok(response) = result {
+                            return Some(response);
+                        }
+                    }
+                }
+            }
+            None
+        };
+        timeout(self.epoch * STALL_EPOCH_PERCENTAGE / 100, call_gateways)
+            .await
+            .ok()?
     }
 
     fn get_client(&self, (operator_index, gateway_index): (usize, usize)) -> &GatewayClient {
@@ -244,8 +287,9 @@ impl PeerSource {
         };
         let client = self.peers.get_client((self.operator_index, index)).clone();
         let request = self.request.clone();
-        let call =
-            async move { (client.stream_with_payload(ANSWER_COHORT_METHOD, &request)).await };
+        let call = async move {
+            (client.stream_with_payload(STREAM_COHORT_ANSWERS_METHOD, &request)).await
+        };
         Ok((index, call.try_flatten_stream().boxed()))
     }
 

@@ -1,13 +1,17 @@
 //! The record service of several operators.
 
+use std::time::Duration;
+
 use futures::StreamExt;
 use futures::future::join_all;
 use shardnote_api::{ApiError, ResponseStream};
 use shardnote_pir::messages::PeerFailure;
 use shardnote_pir::{
     CohortRequest, Operators, Record, RecordQuery, RecordReader, RecordReply, RecordRequest,
+    TailRequest,
 };
 use shardnote_protocol::tag::LookupKey;
+use shardnote_protocol::witness::TreeKind;
 
 use crate::harness::*;
 use crate::mock_node::reserve_port;
@@ -132,6 +136,56 @@ async fn streams_the_certified_record_of_a_key_and_names_a_failed_peer() {
     .await;
 }
 
+/// Rule RECORD-8. The last block has no successor, and the stream no other update.
+#[tokio::test]
+async fn streams_the_record_of_an_unminted_batch() {
+    let mut operators = OperatorNetwork::start().await;
+    let mut reader = create_reader(&operators).await;
+    operators.network.save_payments(SHARD, 3);
+    operators.network.publish_blocks();
+    let block = operators.network.ledger.chains[&SHARD_CHAIN].blocks.last();
+    let output = &block.unwrap().body.transactions()[2].effects.outputs[1].compact;
+    let key = output.recover_lookup_key().unwrap();
+    let record = wait_until(async || {
+        let (query, request) = create_request(&operators, &reader, key, DEFAULT_PEERS);
+        let client = &operators.entry_gateway().client;
+        let mut replies = client.follow_records(&request).await.ok()?;
+        loop {
+            if let RecordReply::Update(update) = replies.next().await?.ok()? {
+                let progress = reader.accept_update(&query, *update, |checkpoint| {
+                    checkpoint.verify(&operators.network.genesis, SHARD).is_ok()
+                });
+                if let Some(record) = progress.unwrap().records.pop() {
+                    return Some(record);
+                }
+            }
+        }
+    });
+    let record = record.await;
+    assert_eq!(
+        (record.tree, record.output.commitment),
+        (TreeKind::Local, output.commitment)
+    );
+    let count = (operators.entry_gateway())
+        .get_metric("record_tail_queries_total")
+        .await;
+    assert!(count >= Some(1.0), "count={count:?}");
+
+    let request = TailRequest {
+        slot_count: 1,
+        tables: Vec::new(),
+    };
+    let (client, method) = (
+        &operators.entry_gateway().client,
+        "/shardnote.v1.Records/AnswerTail",
+    );
+    let error = (client.call_with_payload::<()>(method, &request, Duration::ZERO)).await;
+    assert!(
+        matches!(&error, Err(ApiError::Rejected { detail }) if detail.contains("operator")),
+        "{error:?}"
+    );
+}
+
 #[tokio::test]
 async fn stream_continues_at_another_gateway_of_a_peer() {
     let mut operators = OperatorNetwork::start().await;
@@ -171,8 +225,8 @@ async fn refuses_malformed_queries() {
         &operators.entry_gateway().client,
     );
     let (_, valid) = create_request(&operators, &reader, [7; 16], DEFAULT_PEERS);
-    let with_share = |explicit_share| RecordRequest {
-        explicit_share,
+    let with_share = |share: Vec<u8>| RecordRequest {
+        explicit_share: share.into(),
         ..valid.clone()
     };
     let ahead = RecordRequest {
@@ -204,7 +258,8 @@ async fn refuses_malformed_queries() {
                     .map(|position| (position, valid.peers[0])),
             ),
         };
-        let call = client.stream_with_payload::<()>("/shardnote.v1.Records/AnswerCohort", &request);
+        let call =
+            client.stream_with_payload::<()>("/shardnote.v1.Records/StreamCohortAnswers", &request);
         let error = call.await.err();
         assert!(
             matches!(&error, Some(ApiError::Rejected { detail }) if detail.contains(expected)),

@@ -3,23 +3,23 @@
 //! Rule RECORD-6: a record never causes or moves a request, so each update is followed by a pause
 //! until a tick.
 
-use std::{pin::pin, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
-use futures::future::{Either, join, select};
+use futures::future::join;
 use shardnote_pir::{RecordUpdate, list_tag_days};
 use shardnote_protocol::{header::Header, request::get_tag_period, tag::LookupKey};
 use shardnote_wallet_core::{
     context::Context,
     error::{GatewayFault, Result},
     gateways::{AttemptError, Gateway},
-    store::{Cursor, ShardStatuses, Store, SyncedBlock},
+    store::{Cursor, ShardStatuses, Store},
 };
 
 use super::{
     pacing::StreamPacer,
     slots::WaitTarget,
     stream::{Event, RecordStream},
-    tail_search::TailSearch,
+    tail::TailProgress,
     updates::UpdateChain,
 };
 use crate::{
@@ -46,7 +46,7 @@ const WALLET_STREAM_EPOCH_COUNT: u32 = 4;
 pub(super) enum Step {
     /// Nothing is stored.
     Idle,
-    /// An update or a segment of the tail is stored, and the blocks up to `height` are read and verified.
+    /// An update is stored, and the blocks up to `height` are read and verified.
     Stored {
         height: u64,
         /// Whether the update may have changed a request. That depends on payments.
@@ -80,7 +80,9 @@ pub(super) struct Listener {
     unread_mint: Option<(u64, u64)>,
     /// When an entry gateway has last withheld a table.
     withheld_at: Option<Duration>,
-    tail: TailSearch,
+    tail: TailProgress,
+    /// When an update has skipped unminted blocks, until the caller takes it.
+    pub tail_gap_at: Option<Duration>,
 }
 
 /// What a stream looks up.
@@ -97,8 +99,6 @@ fn read_request_sequence(store: &Store) -> Result<u64> {
 impl Listener {
     /// Receives the payments to `target` that the home shard mints after `cursor`.
     pub fn new(pool: &OperatorPool, target: WaitTarget, cursor: Cursor) -> Self {
-        let searched_block =
-            matches!(target, WaitTarget::NewRequest(_)).then(|| SyncedBlock::from_cursor(&cursor));
         Self {
             target,
             timestamp_ms: cursor.timestamp_ms(),
@@ -106,6 +106,7 @@ impl Listener {
                 pool.context.clock.monotonic_time(),
                 cursor.timestamp_ms(),
             ),
+            tail: TailProgress::new(cursor.height()),
             updates: UpdateChain::new(&pool.context, cursor),
             stream: None,
             pacer: StreamPacer::new(&pool.context),
@@ -116,14 +117,13 @@ impl Listener {
             unreached_fence: None,
             unread_mint: None,
             withheld_at: None,
-            tail: TailSearch::new(searched_block),
+            tail_gap_at: None,
         }
     }
 
     /// Ends the stream. The next one continues without a gap.
     pub fn close_stream(&mut self) {
         (self.stream, self.unreached_fence) = (None, None);
-        self.tail.cancel_round();
     }
 
     /// Unlike the end of [`Self::receive_event`], this time depends on no payment.
@@ -138,8 +138,7 @@ impl Listener {
             > max_delay.as_millis() as i128
     }
 
-    /// Handles one reply, one fault or one segment of the tail. Fails only if no group of operators
-    /// starts a stream, or if no gateway serves the tail.
+    /// Handles one reply or one fault. Fails only if no group of operators starts a stream.
     pub async fn receive_event(&mut self, pool: &OperatorPool) -> Result<Step> {
         let context = &pool.context;
         context.clock.sleep_until(self.resume_at).await;
@@ -159,19 +158,7 @@ impl Listener {
             Some(stream) => stream,
             None => self.open_stream(pool, None).await?,
         };
-        self.tail.update_round(pool);
-        let reply = stream.receive_event(pool.timeout() / 2);
-        let outcome = match select(pin!(self.tail.wait_for_commit()), pin!(reply)).await {
-            Either::Left((result, _)) => Either::Left(result),
-            Either::Right((event, _)) => Either::Right(event),
-        };
-        let event = match outcome {
-            Either::Left(result) => {
-                self.stream = Some((stream, slots));
-                return result.map(|()| self.build_stored_step(true));
-            }
-            Either::Right(event) => event,
-        };
+        let event = stream.receive_event(pool.timeout() / 2).await;
         let received_at = clock.monotonic_time();
         self.received_at = received_at;
         let is_outdated =
@@ -211,9 +198,6 @@ impl Listener {
         match result {
             Ok(step) => {
                 self.stream = Some((stream, slots));
-                if (self.tail).schedule_round(self.updates.reader().height(), received_at) {
-                    self.pause_until_tick(pool, received_at);
-                }
                 Ok(step)
             }
             Err(AttemptError::Wallet(error)) => Err(error),
@@ -240,19 +224,15 @@ impl Listener {
         }
     }
 
-    fn build_stored_step(&self, is_applied: bool) -> Step {
-        Step::Stored {
-            height: (self.updates.checked_height()).min(self.tail.searched_height()),
-            is_applied,
-        }
-    }
-
-    /// Continues at a new checkpoint if the shard has minted no unread leaf, because a sync would then
+    /// Continues at a new checkpoint if the shard has neither minted nor saved an unread leaf, because a sync would then
     /// neither find a record nor move the position.
     async fn restart_without_gap(&mut self, pool: &OperatorPool) -> Result<Step> {
         let (context, checkpoint) = (&pool.context, pool.fetch_checkpoint(None).await?);
         let cursor = checkpoint.cursor.clone();
-        if cursor.receipt_frontier.leaf_count() != self.updates.reader().next_position() {
+        let reader = self.updates.reader();
+        if cursor.receipt_frontier.leaf_count() != reader.next_position()
+            || cursor.local_frontier.leaf_count() != reader.tail_position()
+        {
             return Ok(Step::Gap);
         }
         pool.commit_findings(checkpoint, |_| Ok(())).await?;
@@ -345,8 +325,9 @@ impl Listener {
         slots: &Slots,
         update: RecordUpdate,
     ) -> Result<Step, AttemptError> {
-        let is_tail_long = update.is_tail_long;
-        let (received_at, has_answers) = (self.received_at, !update.answers.is_empty());
+        let (is_tail_long, has_tail_gap) = (update.is_tail_long, update.has_tail_gap);
+        let received_at = self.received_at;
+        let has_answers = !update.answers.is_empty() || !update.tail_answers.is_empty();
         let header = update.proof.header.clone();
         let is_verified = (self.updates)
             .store_update(pool, stream, &slots.tags, update)
@@ -359,13 +340,20 @@ impl Listener {
         if has_answers {
             (self.fault_count, self.has_expired) = (0, false);
         }
-        self.tail.is_tail_long = is_tail_long;
+        let tail_position = self.updates.reader().tail_position();
+        match has_tail_gap {
+            true => self.tail_gap_at = Some(received_at),
+            false => (self.tail).record_update(&header, is_tail_long, tail_position),
+        }
         match is_withholding {
             true => Err(GatewayFault::Behind {
                 height: header.height,
             }
             .into()),
-            false => Ok(self.build_stored_step(is_verified)),
+            false => Ok(Step::Stored {
+                height: (self.updates.checked_height()).min(self.tail.read_height()),
+                is_applied: is_verified || has_tail_gap,
+            }),
         }
     }
 

@@ -7,7 +7,7 @@ mod listener;
 mod pacing;
 mod slots;
 mod stream;
-mod tail_search;
+mod tail;
 mod updates;
 
 use std::{
@@ -79,6 +79,8 @@ pub(crate) struct Waiter {
     sync_due_at: Duration,
     /// Delays the sync after a failed one.
     sync_backoff: Backoff,
+    /// When a stream has last skipped unminted blocks. Only a later sync reads them.
+    tail_gap_at: Option<Duration>,
     /// A poll that reads no stream starts no earlier.
     next_poll_at: Duration,
     /// The first reply after this time ends a poll.
@@ -126,6 +128,7 @@ impl Waiter {
             listener: None,
             sync: None,
             sync_due_at: Duration::ZERO,
+            tail_gap_at: None,
             next_poll_at: Duration::ZERO,
             poll_due_at: Duration::ZERO,
             last_poll_end: Duration::ZERO,
@@ -218,7 +221,13 @@ impl Waiter {
         let (context, origins) = (&pool.context, &self.origins);
         let interval = context.get_epoch_duration(SYNC_INTERVAL_EPOCH_COUNT);
         let last_sync_start = origins.get_sync_start();
-        if let Some(start) = last_sync_start {
+        if let Some(time) = listener.tail_gap_at.take() {
+            // Rule RECORD-6: the delay hides how long that update has taken.
+            self.sync_due_at = (self.sync_due_at).min(time + context.get_epoch_duration(1) / 2);
+            self.tail_gap_at = Some(time);
+        }
+        let gapless_sync_start = last_sync_start.filter(|&start| Some(start) >= self.tail_gap_at);
+        if let Some(start) = gapless_sync_start {
             self.sync_due_at = self.sync_due_at.max(start + interval);
         }
         let (is_whole_wallet, poll_due_at) =
@@ -234,7 +243,7 @@ impl Waiter {
                     .set_suspended(last_sync_start.is_none() && !listener.is_late(context));
                 let step = listener.receive_event(pool).await?;
                 // Before its first sync, the process knows nothing about its other requests.
-                if let (Step::Stored { height, .. }, Some(_)) = (step, last_sync_start) {
+                if let (Step::Stored { height, .. }, Some(_)) = (step, gapless_sync_start) {
                     (context.fences()).record_check(height);
                 }
                 let is_due = listener.received_at() >= *poll_due_at

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use shardnote_pir::{Record, RecordProgress, RecordReader, RecordUpdate, list_tag_days};
-use shardnote_protocol::{chain::ChainId, compact::Checkpoint};
+use shardnote_protocol::{chain::ChainId, compact::Checkpoint, witness::TreeKind};
 use shardnote_wallet_core::{
     context::Context,
     error::{GatewayFault, Result},
@@ -200,9 +200,11 @@ fn verify_checkpoint(context: &Context, checkpoint: &Checkpoint) -> Result<(), G
 }
 
 fn convert_record(record: Record, tag: TagId) -> Hit {
+    let mut batch = BatchLocation::from_table(record.leaf, record.leaf_path.position, &record.info);
+    batch.epoch = batch.epoch.filter(|_| record.tree == TreeKind::Receipt);
     Hit {
         tag,
-        batch: BatchLocation::from_table(record.leaf, record.leaf_path.position, &record.info),
+        batch,
         output: record.output,
         batch_path: record.batch_path,
         transaction_outputs: Vec::new(),

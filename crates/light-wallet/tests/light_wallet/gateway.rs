@@ -38,7 +38,7 @@ use crate::{
 };
 
 const ROUND_TRIP_TIME: Duration = Duration::from_millis(20);
-pub const FOLLOW_RECORDS_METHOD: &str = "/shardnote.v1.Records/FollowRecords";
+pub const STREAM_RECORDS_METHOD: &str = "/shardnote.v1.Records/StreamRecords";
 const SEGMENT_BLOCK_COUNT: usize = 16;
 
 /// How an operator misbehaves.
@@ -170,7 +170,8 @@ impl MemoryGateway {
             let replies = {
                 let mut ledger = world.lock_ledger();
                 ledger.update_records();
-                cohort.take_replies(&ledger.records, &ledger.operators, started_at.elapsed())
+                let ledger = &mut *ledger;
+                cohort.take_replies(&mut ledger.records, &ledger.operators, started_at.elapsed())
             };
             let fault = world.get_fault(index);
             let replies = replies.into_iter().filter_map(|(_, reply)| {
@@ -248,7 +249,7 @@ impl MemoryGateway {
                 if [
                     Method::GetManifest.path(),
                     Method::Query.path(),
-                    FOLLOW_RECORDS_METHOD,
+                    STREAM_RECORDS_METHOD,
                 ]
                 .contains(&method) =>
             {
@@ -377,7 +378,7 @@ impl Transport for MemoryGateway {
                 );
                 return Ok(stream::iter([Ok(segment)]).boxed());
             }
-            if method == FOLLOW_RECORDS_METHOD {
+            if method == STREAM_RECORDS_METHOD {
                 return Ok(self.stream_records(decode_request(request)));
             }
             let FollowRequest {

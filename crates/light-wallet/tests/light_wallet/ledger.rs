@@ -23,6 +23,7 @@ use shardnote_protocol::{
     transaction::{Effects, Transaction},
     tree::{Frontier, Group, GroupId},
 };
+use tokio::time::Instant;
 
 use crate::harness::HOME_SHARD;
 
@@ -60,6 +61,7 @@ pub struct Ledger {
     trees: BTreeMap<ChainId, Tree>,
     /// The last block of each chain that `records` has.
     record_heights: BTreeMap<ChainId, u64>,
+    created_at: Instant,
     /// By block digest. Signing each reply again would take most of a test's time.
     proofs: RefCell<BTreeMap<Digest, HeaderProof>>,
 }
@@ -111,6 +113,7 @@ impl Ledger {
             operators: MemoryOperators::new(&network.genesis, geometry, OPERATOR_COUNT),
             records: MemoryRecords::new(network.genesis.timing.epoch_ms),
             record_heights: BTreeMap::new(),
+            created_at: Instant::now(),
             trees: network
                 .genesis
                 .list_chains()
@@ -278,6 +281,7 @@ impl Ledger {
 
     /// Appends the new blocks to `records`. Most tests never wait, and skip this work.
     pub fn update_records(&mut self) {
+        self.records.time = self.created_at.elapsed();
         let shards = self
             .chains
             .network
@@ -292,7 +296,10 @@ impl Ledger {
                 let block = &self.chains.chains[&chain].blocks[height as usize];
                 if chain != ChainId::Root {
                     let proof = self.certify_header(&block.header);
-                    self.records.ledger.append_shard_block(proof);
+                    let outputs = list_effects(block).flat_map(|effects| &effects.outputs);
+                    let outputs = Vec::from_iter(outputs.map(|output| output.compact.clone()));
+                    let batch = (!outputs.is_empty()).then(|| IndexedBatch::new(outputs));
+                    self.records.append_shard_block(proof, batch);
                     continue;
                 }
                 let (epoch, statuses) = (self.build_epoch(height), &get_root_body(block).shards);

@@ -2,7 +2,10 @@
 
 use std::time::Duration;
 
-use shardnote_protocol::{chain::ChainId, request::RequestKind::Invoice};
+use shardnote_protocol::{
+    chain::{ChainId, ZoneId},
+    request::RequestKind::Invoice,
+};
 use shardnote_wallet_core::{
     Outcome,
     PaymentStatus::{Pending, Settled},
@@ -13,6 +16,8 @@ use tokio::time::{Instant, timeout};
 use crate::{
     gateway::Fault,
     harness::{Device, EPOCH, FEE, HOME_SHARD, REMOTE_SHARD, World, build_options},
+    ledger::OPERATOR_COUNT,
+    observer::{Behavior::Honest, observe_process},
     records::watch_new_invoice,
 };
 
@@ -81,26 +86,91 @@ async fn sync_without_tables_resubmits_the_payment_of_an_earlier_process() {
     assert_ne!(phone.read_status("rent").await, Pending);
 }
 
+/// Returns the bytes that a wait of 12 epochs receives, after `stopped_chains` have been down for
+/// `outage_epoch_count`. The home shard saves 4 batches of `output_count` outputs in each epoch.
+async fn measure_wait_bytes(
+    stopped_chains: &[ChainId],
+    outage_epoch_count: u32,
+    output_count: usize,
+) -> usize {
+    let world = World::start().await;
+    let phone = world.create_wallet().await;
+    world.cut_off_chains(stopped_chains);
+    run_traffic(&world, outage_epoch_count).await;
+    let outputs = vec![world.create_payee(HOME_SHARD).plan_output(1); 3];
+    let save_batches = async {
+        for _ in 0..4 * 12 {
+            let transactions =
+                (0..output_count / 4).map(|_| world.build_transaction(HOME_SHARD, outputs.clone()));
+            world.save_transactions(Vec::from_iter(transactions));
+            tokio::time::sleep(EPOCH / 4).await;
+        }
+    };
+    let watch = async |process: &Device| {
+        let pay = |invoice: &_, _| world.save_income(HOME_SHARD, invoice, 50);
+        let delay = watch_new_invoice(process, 12, pay).await;
+        assert!(delay.is_some_and(|delay| delay < 2 * EPOCH), "{delay:?}");
+    };
+    let (trace, ()) = tokio::join!(observe_process(&phone, Honest, watch), save_batches);
+    assert_eq!(phone.pay_member("all", HOME_SHARD, 50 - FEE).await, Settled);
+    let first_index = (trace.calls.iter()).position(|call| call.method == "StreamRecords");
+    let calls = &trace.calls[first_index.unwrap()..];
+    calls.iter().map(|call| call.reply_size).sum()
+}
+
+/// Rule RECORD-8. A record grows only with the logarithm of a batch's size.
 #[tokio::test(start_paused = true)]
-async fn downloads_of_a_new_invoice_do_not_grow_with_the_outage() {
-    let mut segment_counts = Vec::new();
-    for outage_epoch_count in [5, 50] {
-        let world = World::start().await;
-        let phone = world.create_wallet().await;
-        world.cut_off_chains(&[ChainId::Root]);
-        run_traffic(&world, outage_epoch_count).await;
-        let delay = watch_new_invoice(&phone, 8, |invoice, _| {
-            world.save_income(HOME_SHARD, invoice, 50)
-        });
-        assert!(delay.await.unwrap() < 2 * EPOCH);
-        segment_counts.push(count_calls(&world, ["GetSegment"]));
-        assert_eq!(phone.pay_member("all", HOME_SHARD, 50 - FEE).await, Settled);
+async fn bytes_of_a_wait_grow_with_neither_the_outage_nor_the_traffic() {
+    let healthy_byte_count = measure_wait_bytes(&[], 0, 4).await;
+    for chain in [ChainId::Root, ChainId::Zone(ZoneId(0))] {
+        for (outage_epoch_count, output_count) in [(2, 4), (50, 32)] {
+            let byte_count = measure_wait_bytes(&[chain], outage_epoch_count, output_count).await;
+            assert!(
+                byte_count <= 2 * healthy_byte_count,
+                "{chain} byte_count={byte_count} healthy_byte_count={healthy_byte_count}"
+            );
+        }
     }
-    assert_eq!(segment_counts[0], segment_counts[1]);
+}
+
+/// Rule LIGHT-9. A gateway has tail tables for its newest 64 ticks.
+#[tokio::test(start_paused = true)]
+async fn sync_beside_the_stream_reads_the_blocks_before_the_tail_tables() {
+    let world = World::start().await;
+    let phone = world.create_wallet().await;
+    world.cut_off_chains(&[ChainId::Root]);
+    let (entry, invoice) = phone.issue_entry(Invoice, None).await.unwrap();
+    world.save_income(HOME_SHARD, &invoice, 50);
+    run_traffic(&world, 70).await;
+    world.take_calls();
+    assert!(watch_invoice(&phone, &entry, 12).await.is_some());
+    assert_eq!(
+        count_calls(&world, ["StreamRecords", "GetManifest"]),
+        [1, 1]
+    );
 }
 
 #[tokio::test(start_paused = true)]
-async fn payment_in_the_first_segment_of_a_long_tail_is_shown_and_spendable() {
+async fn wait_misses_no_unminted_payment_when_any_operator_fails() {
+    for offset in 0..OPERATOR_COUNT {
+        let world = World::start().await;
+        let phone = world.create_wallet().await;
+        world.cut_off_chains(&[ChainId::Root]);
+        let watch = watch_new_invoice(&phone, 12, |invoice, entry_index| {
+            world.set_fault((entry_index + offset) % OPERATOR_COUNT, Some(Fault::Silent));
+            world.save_income(HOME_SHARD, invoice, 50)
+        });
+        let (delay, ()) = tokio::join!(watch, run_traffic(&world, 12));
+        assert!(
+            delay.is_some_and(|delay| delay < 4 * EPOCH),
+            "offset={offset} {delay:?}"
+        );
+        assert_eq!(count_calls(&world, ["GetManifest", "GetSegment"]), [0, 0]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn payment_at_the_start_of_a_long_tail_is_shown_and_spendable() {
     let world = World::start().await;
     let phone = world.create_wallet().await;
     world.cut_off_chains(&[ChainId::Root]);
@@ -113,7 +183,7 @@ async fn payment_in_the_first_segment_of_a_long_tail_is_shown_and_spendable() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn records_replace_a_slow_download_of_the_tail_once_the_root_returns() {
+async fn wait_from_a_long_tail_shows_a_payment_once_the_root_returns() {
     let world = World::start().await;
     let phone = world.create_wallet().await;
     world.cut_off_chains(&[ChainId::Root]);
@@ -127,7 +197,7 @@ async fn records_replace_a_slow_download_of_the_tail_once_the_root_returns() {
     };
     let (delay, ()) = tokio::join!(watch_invoice(&phone, &entry, 12), pay_after_outage);
     assert!(delay.is_some_and(|delay| delay < 4 * EPOCH), "{delay:?}");
-    assert_eq!(count_calls(&world, ["GetSegment"]), [1]);
+    assert_eq!(count_calls(&world, ["GetSegment"]), [0]);
 }
 
 /// Rule RECORD-7. A gateway starts streams within its newest 102 tables.
@@ -146,7 +216,7 @@ async fn wait_on_a_shard_that_mints_nothing_needs_one_stream_and_no_sync() {
     });
     assert!(delay.await.unwrap() < 2 * EPOCH);
     assert_eq!(
-        count_calls(&world, ["FollowRecords", "GetManifest"]),
+        count_calls(&world, ["StreamRecords", "GetManifest"]),
         [1, 0]
     );
 

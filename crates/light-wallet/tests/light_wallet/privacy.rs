@@ -18,7 +18,7 @@ use shardnote_wallet_core::{PaymentStatus::Settled, RequestEntry};
 use tokio::time::Instant;
 
 use crate::{
-    gateway::{FOLLOW_RECORDS_METHOD, Fault},
+    gateway::{Fault, STREAM_RECORDS_METHOD},
     harness::{Device, EPOCH, FEE, HOME_SHARD, REMOTE_SHARD, World},
     observer::{
         Behavior::{self, *},
@@ -41,8 +41,10 @@ enum Read {
     /// The payment arrives during the periodic sync, and a peer fails before it.
     LongInvoiceWait,
     Watch,
-    /// The root is down, so the wallet also reads the home shard's new blocks.
+    /// The root is down, so the wallet reads tail tables.
     WatchDuringOutage,
+    /// The root also returns, so the payment has a second record.
+    InvoiceWaitThroughOutage,
     /// The control: a wait that ends with the payment.
     WatchUntilPaid,
 }
@@ -55,9 +57,13 @@ async fn run_read(device: &Device, read: Read, invoice: &RequestEntry) {
     match read {
         Read::Sync => _ = device.sync().await.unwrap(),
         Read::BackgroundSync => _ = device.sync_closed_days().await.unwrap(),
-        Read::InvoiceWait | Read::LongInvoiceWait => {
+        Read::InvoiceWait | Read::LongInvoiceWait | Read::InvoiceWaitThroughOutage => {
             let id = invoice.id.parse().unwrap();
-            let epoch_count = if read == Read::InvoiceWait { 24 } else { 36 };
+            let epoch_count = if read == Read::LongInvoiceWait {
+                36
+            } else {
+                24
+            };
             device
                 .wait_for_request(id, epoch_count * EPOCH, |_| {})
                 .await
@@ -117,12 +123,18 @@ async fn observe_reads(read: Read, behavior: Behavior, batch_count: usize) -> [T
     }
     let pay_during_read = async {
         world.wait_for_epochs(2).await;
-        if read == Read::WatchDuringOutage {
+        if matches!(
+            read,
+            Read::WatchDuringOutage | Read::InvoiceWaitThroughOutage
+        ) {
             world.cut_off_chains(&[ChainId::Root]);
             world.save_income(HOME_SHARD, &invoice, 5);
             for _ in 0..POLL_COUNT {
                 world.wait_for_epochs(1).await;
                 world.save_traffic(2);
+            }
+            if read == Read::InvoiceWaitThroughOutage {
+                world.cut_off_chains(&[]);
             }
         } else if read == Read::LongInvoiceWait {
             world.set_fault(common_peer_index.unwrap(), Some(Fault::Unreachable));
@@ -192,15 +204,13 @@ fn verify_queries(trace: &Trace) -> usize {
     }
     let mut streams = Vec::new();
     for (_, request, reply) in
-        (trace.messages.iter()).filter(|message| message.0 == FOLLOW_RECORDS_METHOD)
+        (trace.messages.iter()).filter(|message| message.0 == STREAM_RECORDS_METHOD)
     {
         if let RecordReply::Update(update) =
             decode(&Payload::decode(reply.clone()).unwrap().data).unwrap()
         {
             // A record in the clear has padding, and an empty row is all zeros.
-            let mut bytes = update
-                .answers
-                .iter()
+            let mut bytes = (update.answers.iter().chain(&update.tail_answers))
                 .flat_map(|answer| answer.bytes.windows(6));
             assert!(bytes.all(|bytes| bytes != [0; 6]));
         }
@@ -229,7 +239,7 @@ async fn compare_reads(read: Read, batch_count: usize) {
         (1..6).flat_map(|call_index| [DropCall { call_index }, ReplayReplies { call_index }]);
     let mut failover_count = 0;
     let stream_faults = [DelayEvents, EndStream { event_count: 3 }];
-    let has_stream = matches!(read, Read::InvoiceWait | Read::Watch);
+    let has_stream = !matches!(read, Read::Sync | Read::BackgroundSync);
     for behavior in [Honest, ReplayQueries, DelayReplies]
         .into_iter()
         .chain(stream_faults.into_iter().filter(|_| has_stream))
@@ -310,7 +320,7 @@ async fn failover_and_periodic_sync_of_a_wait_show_no_payment() {
             .count()
     };
     assert_eq!(
-        [count_calls("FollowRecords"), count_calls("GetManifest")],
+        [count_calls("StreamRecords"), count_calls("GetManifest")],
         [3, 3]
     );
 }
@@ -352,7 +362,7 @@ async fn time_at_which_a_failed_stream_closes_shows_no_payment() {
         pay_before_wait,
     );
     assert_eq!(paid_trace.calls, unpaid_trace.calls);
-    let streams = (paid_trace.calls.iter()).filter(|call| call.method == "FollowRecords");
+    let streams = (paid_trace.calls.iter()).filter(|call| call.method == "StreamRecords");
     let [failed, next] = Vec::from_iter(streams)[..] else {
         panic!("calls={:?}", paid_trace.calls);
     };
@@ -423,23 +433,14 @@ async fn watch_shows_no_payment() {
     compare_reads(Read::Watch, WAIT_BATCH_COUNT).await;
 }
 
-/// Decoding takes no simulated time, so this checks the timer that hides it.
 #[tokio::test(start_paused = true)]
 async fn watch_during_outage_shows_no_payment() {
-    let [paid, unpaid] = observe_reads(Read::WatchDuringOutage, Honest, WAIT_BATCH_COUNT).await;
-    assert_eq!(paid.calls, unpaid.calls);
-    assert_eq!(paid.events, unpaid.events);
-    let pairs = (paid.calls.windows(2)).filter(|pair| pair[1].method == "GetSegment");
-    let delays: HashSet<_> = pairs
-        .filter_map(|pair| {
-            let mut earlier_events = paid
-                .events
-                .iter()
-                .filter(|event| event.2 <= pair[0].started_at);
-            Some(pair[0].started_at - earlier_events.next_back()?.2)
-        })
-        .collect();
-    assert_eq!(delays, HashSet::from([EPOCH / 10]));
+    compare_reads(Read::WatchDuringOutage, SMALL_BATCH_COUNT).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn invoice_wait_through_an_outage_shows_no_payment() {
+    compare_reads(Read::InvoiceWaitThroughOutage, SMALL_BATCH_COUNT).await;
 }
 
 #[tokio::test(start_paused = true)]

@@ -68,7 +68,7 @@ async fn new_invoice_is_paid_and_spendable_without_a_sync() {
         );
         let mut methods = Vec::from_iter(world.take_calls().iter().map(|call| call.method));
         methods.retain(|method| !["GetFence", "GetSpendContext"].contains(method));
-        assert_eq!(methods, ["FollowRecords", "SubmitAndFollow"]);
+        assert_eq!(methods, ["StreamRecords", "SubmitAndFollow"]);
         assert_eq!(phone.sync_and_verify().await, 0);
         phone.verify_restore(0).await;
     }
@@ -88,7 +88,7 @@ async fn updates_keep_old_notes_spendable_without_a_request_for_a_path() {
     tokio::join!(watch_new_invoice(&phone, 13, |_, _| {}), save_bursts);
     let mut methods = Vec::from_iter(world.take_calls().iter().map(|call| call.method));
     methods.retain(|&method| method != "GetFence");
-    assert_eq!(methods, ["FollowRecords"]);
+    assert_eq!(methods, ["StreamRecords"]);
     assert_eq!(
         phone.pay_member("all", HOME_SHARD, 100 - FEE).await,
         Settled
@@ -158,7 +158,7 @@ async fn failed_peer_is_not_the_next_entry_gateway() {
         });
         delay.await;
         let calls = world.take_calls();
-        let streams = calls.iter().filter(|call| call.method == "FollowRecords");
+        let streams = calls.iter().filter(|call| call.method == "StreamRecords");
         let indexes = Vec::from_iter(streams.map(|call| call.operator_index));
         if let [0, 0, next_index, ..] = indexes[..] {
             return assert_eq!(next_index, 2);
@@ -177,7 +177,7 @@ async fn wallet_changes_its_entry_gateway_only_once_while_all_are_late() {
     });
     assert_eq!(delay.await, None);
     let calls = world.take_calls();
-    let streams = calls.iter().filter(|call| call.method == "FollowRecords");
+    let streams = calls.iter().filter(|call| call.method == "StreamRecords");
     assert_eq!(streams.count(), 2);
 }
 

@@ -15,6 +15,7 @@ use shardnote_protocol::{
     settlement::Leaf,
     tag::{LookupKey, Tag},
     tree::{ARITY, BATCH_TREE_DEPTH, MerklePath, get_empty_node},
+    witness::TreeKind,
 };
 
 use crate::note_row::BatchInfo;
@@ -61,6 +62,8 @@ pub(crate) struct TableHeader {
     pub depth: u8,
     pub salt: Salt,
     pub root: Node,
+    /// The positions are instead those of a shard's local tree.
+    pub is_local: bool,
 }
 
 /// An output without its commitment and its tag, which the BLAKE3 path replaces by its lookup key.
@@ -82,7 +85,9 @@ pub struct Record {
     pub batch_path: MerklePath,
     pub info: BatchInfo,
     pub leaf: Leaf,
-    /// The position of `leaf` in the receipt tree, with its siblings within the table's leaves.
+    /// In the local tree, `info` has no epoch.
+    pub tree: TreeKind,
+    /// The position of `leaf` in `tree`, with its siblings within the table's leaves.
     pub leaf_path: MerklePath,
 }
 
@@ -125,6 +130,13 @@ impl Salt {
 impl TableHeader {
     pub fn positions(&self) -> Range<u64> {
         self.first_position..self.end_position
+    }
+
+    pub fn tree(&self) -> TreeKind {
+        match self.is_local {
+            true => TreeKind::Local,
+            false => TreeKind::Receipt,
+        }
     }
 
     pub fn is_valid(&self) -> bool {
@@ -191,6 +203,7 @@ impl TableHeader {
                 source_shard: body.info.source_shard,
                 accept_mask: body.info.accept_mask,
             },
+            tree: self.tree(),
             batch_path,
             info: body.info,
             leaf_path,

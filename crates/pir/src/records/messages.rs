@@ -1,5 +1,7 @@
 //! The messages of the `Records` service.
 
+use std::{ops::Range, sync::Arc};
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use shardnote_protocol::{
     certificate::HeaderProof, chain::ShardId, field::FieldElement, spend_context::LeafCounts,
@@ -10,8 +12,10 @@ use crate::messages::{PEER_COUNT, PeerFailure, SealedKey};
 
 /// Operators end a stream after this many epochs. A wallet replaces it earlier.
 pub const MAX_STREAM_EPOCH_COUNT: u32 = 35;
+/// A tail table is within this many of the newest leaves of a local tree.
+pub(crate) const MAX_TAIL_LEAF_COUNT: u64 = 2048;
 
-/// The request of `FollowRecords`: a standing query.
+/// The request of `StreamRecords`: a standing query.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct RecordRequest {
     pub shard: ShardId,
@@ -20,12 +24,14 @@ pub struct RecordRequest {
     pub counts: LeafCounts,
     /// The first answer is that of the table with this leaf of the receipt tree.
     pub next_position: u64,
+    /// The wallet needs no tail table for the leaves of the local tree before this one.
+    pub tail_position: u64,
     /// The entry gateway's selection for each slot, one after another.
-    pub explicit_share: Vec<u8>,
+    pub explicit_share: Arc<[u8]>,
     pub peers: [SealedKey; PEER_COUNT],
 }
 
-/// A message of `FollowRecords`. Only an update has a successor.
+/// A message of `StreamRecords`. Only an update has a successor.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum RecordReply {
     /// Nothing is new.
@@ -43,9 +49,16 @@ pub struct RecordUpdate {
     /// The new leaves of each tree since the previous checkpoint.
     pub(crate) local_subtrees: Vec<Subtree>,
     pub(crate) receipt_subtrees: Vec<Subtree>,
-    /// The entry gateway's claim that the shard has batches that no table will list soon.
+    /// The entry gateway's claim that the shard has batches that no seal will list soon.
     pub is_tail_long: bool,
     pub answers: Vec<TableAnswer>,
+    /// The entry gateway's claim that no tail table follows for the local leaves before this one. They
+    /// are minted, unless `has_tail_gap`.
+    pub tail_start: u64,
+    /// The stream has skipped unminted leaves whose tail tables are gone, so only a sync reads them.
+    pub has_tail_gap: bool,
+    /// Rule RECORD-8: the answers from tail tables, which move no position in the receipt tree.
+    pub tail_answers: Vec<TableAnswer>,
 }
 
 /// The root of `4^level` consecutive leaves.
@@ -78,10 +91,29 @@ pub struct GatewayProgress {
     pub is_full: bool,
 }
 
-/// The request of `AnswerCohort`. Each message of the response is an `Option<TableAnswer>`.
+/// The request of `StreamCohortAnswers`. Each message of the response is an `Option<TableAnswer>`.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct CohortRequest {
     pub slot_count: u8,
     /// The `next_position` and the key of each query, in ascending order of the positions.
     pub queries: Vec<(u64, SealedKey)>,
 }
+
+/// The leaves of a tail table.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct TailRange {
+    /// The shard of a local tree, or `None` for the receipt tree.
+    pub shard: Option<ShardId>,
+    pub positions: Range<u64>,
+}
+
+/// The request of `AnswerTail`.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct TailRequest {
+    pub slot_count: u8,
+    /// Each with the keys of the queries that read it.
+    pub tables: Vec<(TailRange, Vec<SealedKey>)>,
+}
+
+/// The response of `AnswerTail`: an answer from each table whose batches the gateway has.
+pub type TailAnswers = Vec<Option<TableAnswer>>;

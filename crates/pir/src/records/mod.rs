@@ -12,7 +12,7 @@ pub use self::{
     format::{MAX_SLOT_COUNT, Record},
     messages::{
         CohortRequest, GatewayProgress, MAX_STREAM_EPOCH_COUNT, RecordReply, RecordRequest,
-        RecordUpdate, TableAnswer,
+        RecordUpdate, TableAnswer, TailAnswers, TailRange, TailRequest,
     },
     reader::{RecordProgress, RecordQuery, RecordReader},
 };

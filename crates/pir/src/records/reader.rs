@@ -14,7 +14,7 @@ use shardnote_protocol::{
 
 use super::{
     format::{MAC_SIZE, Record, SELECTION_SIZE, derive_row_indexes},
-    messages::{RecordRequest, RecordUpdate, TableAnswer},
+    messages::{MAX_TAIL_LEAF_COUNT, RecordRequest, RecordUpdate, TableAnswer},
 };
 use crate::{Operators, QueryError, client::QueryKeys, table::xor_into};
 
@@ -27,7 +27,9 @@ pub struct RecordReader {
     local_frontier: Frontier,
     receipt_frontier: Frontier,
     next_position: u64,
-    /// The complete groups above the leaves from `next_position`.
+    tail_position: u64,
+    /// The complete groups above the receipt leaves from `next_position`, and the local ones from
+    /// `tail_position`.
     unread_groups: CompleteGroups,
 }
 
@@ -42,7 +44,7 @@ pub struct RecordProgress {
     pub checkpoint: Checkpoint,
     /// The complete groups on the paths of the previous checkpoint's next leaves, and above the tables.
     pub groups: CompleteGroups,
-    /// In the order of their tables. Each is under the receipt frontier of `checkpoint`.
+    /// In the order of their tables. Each is under its tree's frontier in `checkpoint`.
     pub records: Vec<Record>,
     /// With `groups`, the complete groups on the paths of `records`.
     pub record_groups: CompleteGroups,
@@ -60,6 +62,7 @@ impl RecordReader {
             shard,
             height,
             next_position: receipt_frontier.leaf_count(),
+            tail_position: local_frontier.leaf_count(),
             local_frontier,
             receipt_frontier,
             unread_groups: CompleteGroups::new(),
@@ -74,6 +77,11 @@ impl RecordReader {
     /// Returns the first leaf of the receipt tree whose table has not been read.
     pub fn next_position(&self) -> u64 {
         self.next_position
+    }
+
+    /// Returns the first leaf of the local tree that is neither minted nor read from a tail table.
+    pub fn tail_position(&self) -> u64 {
+        self.tail_position
     }
 
     /// Returns a standing query with fresh keys, and one slot for each of `lookup_keys`.
@@ -103,7 +111,8 @@ impl RecordReader {
                 receipt: self.receipt_frontier.leaf_count(),
             },
             next_position: self.next_position,
-            explicit_share,
+            tail_position: self.tail_position,
+            explicit_share: explicit_share.into(),
             peers,
         };
         let query = RecordQuery {
@@ -151,12 +160,25 @@ impl RecordReader {
         let (mut next_position, mut records) = (self.next_position, Vec::new());
         for answer in update.answers {
             let positions = answer.header.positions();
-            if !positions.contains(&next_position)
+            if answer.header.is_local
+                || !positions.contains(&next_position)
                 || positions.end > checkpoint.receipt_frontier.leaf_count()
             {
                 return Err(QueryError::InvalidReply);
             }
             next_position = positions.end;
+            records.extend(query.open_answer(answer)?);
+        }
+        let local_count = checkpoint.local_frontier.leaf_count();
+        let mut tail_position = self.tail_position.max(update.tail_start.min(local_count));
+        for answer in update.tail_answers {
+            let header = answer.header;
+            if header.end_position > checkpoint.get_frontier(header.tree()).leaf_count() {
+                return Err(QueryError::InvalidReply);
+            }
+            if header.is_local {
+                tail_position = tail_position.max(header.end_position);
+            }
             records.extend(query.open_answer(answer)?);
         }
         if checkpoint.proof.header.height < self.height || !is_valid(&checkpoint) {
@@ -165,14 +187,16 @@ impl RecordReader {
         self.height = checkpoint.proof.header.height;
         self.local_frontier.clone_from(&checkpoint.local_frontier);
         (self.receipt_frontier).clone_from(&checkpoint.receipt_frontier);
-        self.next_position = next_position;
+        (self.next_position, self.tail_position) = (next_position, tail_position);
+        let min_local_position = tail_position.max(local_count.saturating_sub(MAX_TAIL_LEAF_COUNT));
         self.unread_groups.clone_from(&groups);
-        self.unread_groups.retain(|(tree, id), _| {
-            *tree == TreeKind::Receipt && id.get_positions().end > next_position
+        self.unread_groups.retain(|(tree, id), _| match tree {
+            TreeKind::Receipt => id.get_positions().end > next_position,
+            TreeKind::Local => id.get_positions().end > min_local_position,
         });
-        let (frontier, mut record_groups) = (&checkpoint.receipt_frontier, CompleteGroups::new());
+        let mut record_groups = CompleteGroups::new();
         records.retain(|record| {
-            let own_groups = connect_record(record, frontier, &groups);
+            let own_groups = connect_record(record, checkpoint.get_frontier(record.tree), &groups);
             own_groups
                 .map(|groups| record_groups.extend(groups))
                 .is_some()
@@ -218,11 +242,11 @@ fn connect_record(
     for level in 0..record.leaf_path.siblings.len() {
         let group = record.leaf_path.get_group(level, node);
         let id = GroupId::from_position(position, level);
-        own_groups.insert((TreeKind::Receipt, id), group);
+        own_groups.insert((record.tree, id), group);
         node = FieldElement::hash_elements(Domain::TreeNode, group);
     }
     let path = frontier.compute_path(position, |id| {
-        let key = (TreeKind::Receipt, id);
+        let key = (record.tree, id);
         own_groups.get(&key).or(groups.get(&key)).copied()
     })?;
     (path.compute_root(Domain::TreeNode, leaf_hash) == frontier.compute_root())

@@ -1,6 +1,6 @@
 //! Streams of records from operators in memory, and chains of synthetic headers to feed them.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use shardnote_protocol::{
     certificate::{Certificate, HeaderProof},
@@ -20,10 +20,11 @@ use shardnote_protocol::{
 
 use super::{Fault, MemoryOperators};
 use crate::{
-    GatewayProgress, RecordReader, RecordReply, RecordRequest,
+    GatewayProgress, RecordReader, RecordReply, RecordRequest, TableAnswer, TailRange,
     operator::records::{
-        CheckpointStream, Cohort, CohortShares, CohortSources, MemberReply, PeerTracker,
-        RecentLedger, SealedBatch, TableBuilder, answer_cohorts,
+        CheckpointStream, Cohort, CohortShares, CohortSources, MemberReply, PeerConditions,
+        PeerTracker, RecentLedger, SealedBatch, TableBuilder, TableLeaf, TailAnswerer, TailLeaf,
+        TailLedger, TailSource, TailWait, TailWaits, answer_cohorts,
     },
 };
 
@@ -33,7 +34,14 @@ pub struct MemoryRecords {
     pub ledger: RecentLedger,
     /// That of new cohorts.
     pub move_delay: Duration,
+    tails: TailLedger,
+    /// By shard and index.
+    batches: BTreeMap<(ShardId, u64), IndexedBatch>,
+    /// One for each operator, because each opens its own keys.
+    answerers: [TailAnswerer; 8],
     epoch: Duration,
+    /// The operators' clock. New blocks arrive at this time.
+    pub time: Duration,
 }
 
 /// One cohort of an entry gateway. Its members are numbered in the order of their requests.
@@ -50,9 +58,16 @@ pub struct MemoryCohort {
     pub late_operator: Option<(usize, u64)>,
     /// How long the entry gateway claims to take from a seal to its answers.
     pub entry_delay: Duration,
+    /// The index of an operator that lacks the batches of all tail tables.
+    pub operator_without_tail: Option<usize>,
+    tail_waits: TailWaits,
+    /// Of each member whose stream has not ended, with the height of its checkpoint.
+    tail_members: BTreeMap<usize, (Arc<TailWait>, u64)>,
+    next_round_at: Duration,
 }
 
 /// A batch with what a follower derives from it.
+#[derive(Clone)]
 pub struct IndexedBatch {
     pub outputs: Vec<CompactOutput>,
     pub lookup_keys: Vec<Option<LookupKey>>,
@@ -67,6 +82,8 @@ pub struct SyntheticChains {
     receipt_root: FieldElement,
     epoch: u64,
     time_ms: u64,
+    /// What the timestamps of shard blocks are ahead of `time_ms`.
+    stall_ms: u64,
     /// The height and the local tree of each shard.
     shards: BTreeMap<ShardId, (u64, Frontier)>,
 }
@@ -90,6 +107,31 @@ impl IndexedBatch {
             outputs,
         }
     }
+
+    fn to_sealed<'a>(&'a self, decision: &'a Decision) -> SealedBatch<'a> {
+        SealedBatch {
+            decision,
+            outputs: &self.outputs,
+            lookup_keys: &self.lookup_keys,
+            tree: Some(&self.tree),
+        }
+    }
+}
+
+impl TailSource for MemoryRecords {
+    fn list_leaves(&self, range: &TailRange) -> Option<Vec<TailLeaf>> {
+        self.tails.list_leaves(range)
+    }
+
+    fn read_leaf(&self, leaf: &TailLeaf) -> Option<TableLeaf> {
+        let header = leaf.decision.batch;
+        let batch = self.batches.get(&(header.source_shard, header.index))?;
+        Some(TableLeaf::new(
+            &batch.to_sealed(&leaf.decision),
+            leaf.epoch,
+            leaf.position,
+        ))
+    }
 }
 
 impl MemoryRecords {
@@ -98,8 +140,21 @@ impl MemoryRecords {
             builder: TableBuilder::new(epoch_ms),
             ledger: RecentLedger::new(epoch_ms),
             move_delay: Duration::ZERO,
+            tails: TailLedger::new(Duration::from_millis(epoch_ms)),
+            batches: BTreeMap::new(),
+            answerers: Default::default(),
             epoch: Duration::from_millis(epoch_ms),
+            time: Duration::ZERO,
         }
+    }
+
+    /// Appends the next block of a shard, with its `batch`.
+    pub fn append_shard_block(&mut self, proof: HeaderProof, batch: Option<IndexedBatch>) {
+        if let Some((header, batch)) = proof.header.batch_header().zip(batch) {
+            (self.batches).insert((header.source_shard, header.index), batch);
+        }
+        self.tails.append_shard_block(&proof.header, self.time);
+        self.ledger.append_shard_block(proof);
     }
 
     /// Appends the next root block.
@@ -109,12 +164,13 @@ impl MemoryRecords {
         statuses: &[ShardStatus],
         batches: impl ExactSizeIterator<Item = (&'a Decision, &'a IndexedBatch)>,
     ) {
-        let batches = batches.map(|(decision, batch)| SealedBatch {
-            decision,
-            outputs: &batch.outputs,
-            lookup_keys: &batch.lookup_keys,
-            tree: Some(&batch.tree),
-        });
+        let batches = Vec::from_iter(batches.map(|(decision, batch)| {
+            let key = (decision.batch.source_shard, decision.batch.index);
+            self.batches.entry(key).or_insert_with(|| batch.clone());
+            batch.to_sealed(decision)
+        }));
+        (self.tails).append_seal(header, batches.iter().map(|batch| *batch.decision));
+        let batches = batches.into_iter();
         if let Some(seal) = self.builder.append_seal(header, statuses, batches) {
             let now = Duration::from_millis(header.context.timestamp_ms);
             self.ledger.append_seal(seal, now);
@@ -129,6 +185,10 @@ impl MemoryRecords {
         requests: Vec<RecordRequest>,
     ) -> MemoryCohort {
         let slot_count = requests[0].count_slots().expect("the request is valid");
+        let mut tail_waits = TailWaits::default();
+        let tail_members =
+            (requests.iter()).map(|request| (tail_waits.add_wait(request), request.height));
+        let tail_members = tail_members.enumerate().collect();
         let (requests, expired): (Vec<_>, Vec<_>) = (requests.into_iter().zip(0..))
             .partition(|(request, _)| self.ledger.can_start_stream(request));
         let (cohort, sources) = Cohort::new(requests, slot_count, self.epoch, self.move_delay);
@@ -137,6 +197,10 @@ impl MemoryRecords {
         MemoryCohort {
             late_operator: None,
             entry_delay: Duration::ZERO,
+            operator_without_tail: None,
+            tail_waits,
+            tail_members,
+            next_round_at: Duration::ZERO,
             tracker: PeerTracker::new(self.epoch, peer_keys),
             cohort,
             entry_index,
@@ -147,6 +211,14 @@ impl MemoryRecords {
                 }),
             ),
         }
+    }
+}
+
+fn apply_fault(fault: Option<Fault>, answer: &mut TableAnswer) {
+    match fault {
+        Some(Fault::CorruptAnswers) => answer.bytes.iter_mut().for_each(|byte| *byte ^= 1),
+        Some(Fault::OtherTables) => answer.header.root[0] ^= 1,
+        _ => {}
     }
 }
 
@@ -192,7 +264,7 @@ impl MemoryCohort {
     /// Answers the new tables, and returns the replies that are due at `now` after the cohort's start.
     pub fn take_replies(
         &mut self,
-        records: &MemoryRecords,
+        records: &mut MemoryRecords,
         operators: &MemoryOperators,
         now: Duration,
     ) -> Vec<(usize, MemberReply)> {
@@ -215,13 +287,7 @@ impl MemoryCohort {
                 && *position < get_table_end(*operator_index)
             {
                 let mut answer = answer_cohorts(&table, &[shares]).remove(0);
-                match fault {
-                    Some(Fault::CorruptAnswers) => {
-                        answer.bytes.iter_mut().for_each(|byte| *byte ^= 1)
-                    }
-                    Some(Fault::OtherTables) => answer.header.root[0] ^= 1,
-                    _ => {}
-                }
+                apply_fault(fault, &mut answer);
                 *position = table.end_position();
                 self.cohort.accept_message(source_index, Some(answer), now);
             }
@@ -256,7 +322,54 @@ impl MemoryCohort {
                 replies.push((index, reply));
                 true
             });
-        replies
+        if now >= self.next_round_at {
+            self.next_round_at = now + TailWaits::get_round_interval(records.epoch);
+            self.run_round(records, operators, &conditions);
+        }
+        let replies = replies.into_iter().filter_map(|(index, reply)| {
+            let (wait, height) = self.tail_members.get_mut(&index)?;
+            let reply = reply.and_then(|reply| wait.amend_reply(reply, *height, &records.ledger));
+            match &reply {
+                Ok(RecordReply::Heartbeat) => {}
+                Ok(RecordReply::Update(update)) => *height = update.proof.header.height,
+                _ => drop(self.tail_members.remove(&index)),
+            }
+            Some((index, reply))
+        });
+        replies.collect()
+    }
+
+    fn run_round(
+        &mut self,
+        records: &mut MemoryRecords,
+        operators: &MemoryOperators,
+        conditions: &PeerConditions,
+    ) {
+        let plans = records.tails.plan_shards(&records.ledger, records.time);
+        for batch in self.tail_waits.start_round(&plans, records.time) {
+            let peer_answers = batch.create_requests().map(|(key, request)| {
+                let mut identities = operators.identities().iter().enumerate();
+                let (index, identity) = (identities
+                    .find(|(_, identity)| identity.public_key() == key))
+                .expect("the request names an operator");
+                let answers = records.answerers[index].answer_request(identity, &request, records);
+                let mut answers = answers.expect("the request is valid");
+                let fault = operators.get_fault(index);
+                if fault == Some(Fault::Unreachable) || self.operator_without_tail == Some(index) {
+                    answers.clear();
+                }
+                (answers.iter_mut().flatten()).for_each(|answer| apply_fault(fault, answer));
+                answers
+            });
+            let own_answers = batch.compute_answers(&records.answerers[self.entry_index], records);
+            batch.deliver_answers(
+                own_answers,
+                peer_answers,
+                conditions,
+                records.epoch,
+                records.time,
+            );
+        }
     }
 }
 
@@ -295,7 +408,7 @@ impl SyntheticChains {
             build_header(
                 ChainId::Shard(shard),
                 *height,
-                self.time_ms,
+                self.time_ms + self.stall_ms,
                 Summary::Shard(summary.into()),
             )
         };
@@ -317,6 +430,11 @@ impl SyntheticChains {
                 key_changes: Vec::new(),
             },
         }
+    }
+
+    /// Lets `duration_ms` pass without a seal.
+    pub fn stall_root(&mut self, duration_ms: u64) {
+        self.stall_ms += duration_ms;
     }
 
     /// Saves `batches`, and seals them `delay_ms` after the previous seal.

@@ -1,5 +1,7 @@
 //! Rules RECORD-1 to RECORD-5, on operators in memory.
 
+mod tail;
+
 use std::time::Duration;
 
 use rand::{RngExt, SeedableRng};
@@ -22,7 +24,6 @@ use shardnote_protocol::{
     poseidon::Domain,
     tag::LookupKey,
     tree::BatchTree,
-    witness::TreeKind,
 };
 
 use crate::fixture::{GENESIS, HOME_SHARD};
@@ -79,14 +80,14 @@ impl World {
         let shards = [ShardId(0), HOME_SHARD].into_iter().cycle();
         let seal = (self.chains).build_seal(delay_ms, &Vec::from_iter(shards.zip(batches)));
         for proof in seal.shard_blocks {
-            self.records.ledger.append_shard_block(proof);
+            self.records.append_shard_block(proof, None);
         }
         (self.records).append_seal(&seal.header, &[], seal.decisions.iter().zip(batches));
     }
 
     fn mint_seal(&mut self) {
         let proof = self.chains.build_shard_block(HOME_SHARD, None);
-        self.records.ledger.append_shard_block(proof);
+        self.records.append_shard_block(proof, None);
     }
 
     fn create_wait(&mut self, reader: RecordReader, keys: Vec<LookupKey>) -> (Wait, RecordRequest) {
@@ -111,7 +112,7 @@ impl World {
         delay_ms: u64,
     ) -> Vec<(usize, MemberReply)> {
         self.now += Duration::from_millis(delay_ms);
-        cohort.take_replies(&self.records, &self.operators, self.now)
+        cohort.take_replies(&mut self.records, &self.operators, self.now)
     }
 
     fn take_update(&mut self, cohort: &mut MemoryCohort) -> RecordUpdate {
@@ -130,10 +131,11 @@ impl Wait {
     /// Returns the outputs of the records, after checking their paths as the circuit does.
     fn read_outputs(&mut self, update: RecordUpdate) -> Vec<[u8; 32]> {
         let progress = self.accept_update(update).unwrap();
-        let (frontier, mut groups) = (&progress.checkpoint.receipt_frontier, progress.groups);
+        let mut groups = progress.groups;
         groups.extend(progress.record_groups);
         Vec::from_iter(progress.records.iter().map(|record| {
-            let get_group = |id| groups.get(&(TreeKind::Receipt, id)).copied();
+            let frontier = progress.checkpoint.get_frontier(record.tree);
+            let get_group = |id| groups.get(&(record.tree, id)).copied();
             let path = (frontier.compute_path(record.leaf_path.position, get_group)).unwrap();
             let batch_root =
                 (record.batch_path).compute_root(Domain::BatchNode, record.output.commitment);
@@ -291,8 +293,8 @@ fn changed_byte_never_changes_a_record_and_fails_paid_and_unpaid_waits_alike() {
         );
         suppressed_count += usize::from(records.is_empty());
     }
-    // Only `is_tail_long` can change without an effect on the record.
-    assert_eq!(suppressed_count, updates[0].len() - proof_size - 1);
+    // Only the 3 claims about the tail can change without an effect on the record.
+    assert_eq!(suppressed_count, updates[0].len() - proof_size - 10);
 }
 
 #[test]

@@ -103,7 +103,7 @@ impl<T> Cohort<T> {
         let members = requests.into_iter().map(|(request, recipient)| Member {
             recipient,
             shard: request.shard,
-            explicit_share: request.explicit_share.into(),
+            explicit_share: request.explicit_share,
             peers: request.peers,
             shares: Default::default(),
             checkpoint: CheckpointId {

@@ -20,7 +20,7 @@ pub const DOWN_EPOCH_PERCENTAGE: u32 = 125;
 pub(super) const BEHIND_EPOCH_PERCENTAGE: u32 = 150;
 /// Rule RECORD-5: a peer fails if it makes no progress for this percentage of an epoch. That leaves time
 /// to move to another of its gateways, and is less than a wallet's timeout.
-pub(super) const STALL_EPOCH_PERCENTAGE: u32 = 250;
+pub const STALL_EPOCH_PERCENTAGE: u32 = 250;
 /// For this many epochs, a gateway that was slow or late does not count as current.
 const RECOVERY_EPOCH_COUNT: u32 = 3;
 /// An entry gateway is not late with a delay of up to this percentage of an epoch.

@@ -9,6 +9,7 @@
 //! | `conditions` | Rank the gateways of the other operators by their progress |
 //! | `checkpoints` | Serve the waits of a shard that has stopped minting |
 //! | `cohort` | Combine the 4 answers of each query, and decide when its wallet gets what |
+//! | `tail` | Answer the waits of a stalled shard from tables of its own batches |
 
 mod bands;
 mod checkpoints;
@@ -18,6 +19,7 @@ mod nodes;
 mod recent;
 mod shares;
 mod table;
+mod tail;
 mod ticks;
 
 pub use self::{
@@ -25,9 +27,13 @@ pub use self::{
     cohort::{Cohort, CohortSources, EntryFailure, MemberReply, OWN_SOURCE_INDEX},
     conditions::{
         Admission, Condition, DOWN_EPOCH_PERCENTAGE, GatewayStatus, PeerConditions, PeerTracker,
+        STALL_EPOCH_PERCENTAGE,
     },
     recent::RecentLedger,
     shares::{CohortShares, MAX_COHORT_SLOT_COUNT, answer_cohorts},
-    table::RecordTable,
+    table::{RecordTable, TableLeaf},
+    tail::{
+        TailAnswerer, TailBatch, TailLeaf, TailLedger, TailPlan, TailSource, TailWait, TailWaits,
+    },
     ticks::{PreparedSeal, SealedBatch, TableBuilder},
 };

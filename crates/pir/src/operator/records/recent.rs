@@ -16,7 +16,7 @@ use shardnote_protocol::{
 use super::{nodes::RecentNodes, table::RecordTable, ticks::PreparedSeal};
 use crate::{
     operator::{Result, TableError},
-    records::messages::{RecordRequest, RecordUpdate, TableAnswer},
+    records::messages::{MAX_TAIL_LEAF_COUNT, RecordRequest, RecordUpdate, TableAnswer},
 };
 
 /// A table is kept for this many epochs after it was built, however many follow it in a root's backlog.
@@ -215,27 +215,54 @@ impl RecentLedger {
             receipt_subtrees.extend(receipt_nodes.list_subtrees(position..cut));
             position = cut;
         }
-        let status = (self.statuses.get(&summary.minted_epoch))
-            .and_then(|statuses| statuses.get(usize::from(shard.0)));
+        let status = self.find_minted_status(shard, summary);
         let (batch_count, timestamp_ms) =
             status.map_or((0, 0), |status| (status.batch_count, status.timestamp_ms));
         let lag_ms = (proof.header.context.timestamp_ms).saturating_sub(timestamp_ms);
+        // A tail table may end at any unminted leaf, so those are in no larger subtree.
+        let single_start = (summary.batch_count.saturating_sub(MAX_TAIL_LEAF_COUNT))
+            .max(batch_count.min(summary.batch_count))
+            .max(old_counts.local);
+        let single_ranges = (single_start..summary.batch_count).map(|leaf| leaf..leaf + 1);
+        let local_ranges = std::iter::once(old_counts.local..single_start).chain(single_ranges);
         Some(RecordUpdate {
             proof: proof.clone(),
-            local_subtrees: (local_nodes.list_subtrees(old_counts.local..summary.batch_count))
+            local_subtrees: (local_ranges.flat_map(|range| local_nodes.list_subtrees(range)))
                 .collect(),
             receipt_subtrees,
             is_tail_long: summary.batch_count > batch_count
                 && lag_ms >= MAX_MINT_LAG_EPOCH_COUNT * self.epoch_ms,
             answers: Vec::new(),
+            tail_start: batch_count,
+            has_tail_gap: false,
+            tail_answers: Vec::new(),
         })
+    }
+
+    /// Returns the status of `shard` in the seal that its block with `summary` has minted.
+    pub(super) fn find_minted_status(
+        &self,
+        shard: ShardId,
+        summary: &ShardSummary,
+    ) -> Option<&ShardStatus> {
+        (self.statuses.get(&summary.minted_epoch)?).get(usize::from(shard.0))
+    }
+
+    /// Returns the first leaf before `leaf_count` whose table is not built or ends after `leaf_count`.
+    pub(super) fn find_unlisted_start(&self, leaf_count: u64) -> Option<u64> {
+        match self.find_table(leaf_count.checked_sub(1)?).ok()? {
+            Some(table) => {
+                (table.end_position() > leaf_count).then_some(table.header.first_position)
+            }
+            None => Some(self.get_table_end()),
+        }
     }
 
     fn get_leaf_count(&self) -> u64 {
         (self.receipt_nodes.as_ref()).map_or(0, |nodes| nodes.positions().end)
     }
 
-    fn find_block(&self, shard: ShardId) -> Option<&(HeaderProof, ShardSummary)> {
+    pub(super) fn find_block(&self, shard: ShardId) -> Option<&(HeaderProof, ShardSummary)> {
         let (mut blocks, leaf_count) = (
             self.shards.get(&shard)?.blocks.iter(),
             self.get_leaf_count(),

@@ -8,7 +8,7 @@ use crate::{
     query_key::QueryKey,
     records::{
         format::{MAC_SIZE, MAX_SLOT_COUNT, SELECTION_SIZE},
-        messages::{CohortRequest, RecordRequest, TableAnswer},
+        messages::{CohortRequest, RecordRequest, TableAnswer, TailRequest},
     },
 };
 
@@ -39,6 +39,16 @@ fn check_slot_count(slot_count: usize) -> Result<usize> {
     Ok(slot_count)
 }
 
+fn count_total_slots(query_count: usize, slot_count: u8) -> Result<usize> {
+    let total_count = query_count * check_slot_count(slot_count.into())?;
+    if !(1..=MAX_COHORT_SLOT_COUNT).contains(&total_count) {
+        return Err(TableError::InvalidRequest(format!(
+            "query_count={query_count} times slot_count={slot_count} is not between 1 and {MAX_COHORT_SLOT_COUNT}"
+        )));
+    }
+    Ok(total_count)
+}
+
 impl RecordRequest {
     /// Returns the number of slots, or an error if the request is malformed.
     pub fn count_slots(&self) -> Result<usize> {
@@ -61,20 +71,23 @@ impl RecordRequest {
 impl CohortRequest {
     /// Returns the number of slots of all queries, or an error if the request is malformed.
     pub fn count_slots(&self) -> Result<usize> {
-        let (query_count, slot_count) = (
-            self.queries.len(),
-            check_slot_count(self.slot_count.into())?,
-        );
-        if !(1..=MAX_COHORT_SLOT_COUNT).contains(&(query_count * slot_count)) {
-            return Err(TableError::InvalidRequest(format!(
-                "query_count={query_count} times slot_count={slot_count} is not between 1 and {MAX_COHORT_SLOT_COUNT}"
-            )));
-        }
+        let total_count = count_total_slots(self.queries.len(), self.slot_count)?;
         if !self.queries.is_sorted_by_key(|(position, _)| position) {
             let detail = "the positions of the queries are not in ascending order";
             return Err(TableError::InvalidRequest(detail.into()));
         }
-        Ok(query_count * slot_count)
+        Ok(total_count)
+    }
+}
+
+impl TailRequest {
+    /// Returns the number of slots of all queries, or an error if the request is malformed.
+    pub fn count_slots(&self) -> Result<usize> {
+        if self.tables.iter().any(|(_, keys)| keys.is_empty()) {
+            return Err(TableError::InvalidRequest("a table has no query".into()));
+        }
+        let query_count = self.tables.iter().map(|(_, keys)| keys.len()).sum();
+        count_total_slots(query_count, self.slot_count)
     }
 }
 
@@ -83,26 +96,32 @@ impl OperatorIdentity {
     /// so that one wallet cannot fail the others of its cohort.
     pub fn open_cohort(&self, request: &CohortRequest) -> Result<CohortShares> {
         request.count_slots()?;
-        let slot_count = request.slot_count.into();
-        let queries = request.queries.iter().map(|(first_position, key)| {
-            let mask_key = self.open_key(key).ok();
-            Share {
-                first_position: *first_position,
-                selections: match &mask_key {
-                    Some(key) => key.expand_record_selections(slot_count).into(),
-                    None => vec![0; slot_count * SELECTION_SIZE].into(),
-                },
-                mask_key,
-            }
-        });
-        Ok(CohortShares {
-            slot_count,
-            queries: queries.collect(),
-        })
+        let keys =
+            (request.queries.iter()).map(|(position, key)| (*position, self.open_key(key).ok()));
+        Ok(CohortShares::from_keys(request.slot_count.into(), keys))
     }
 }
 
 impl CohortShares {
+    /// Returns a peer's shares, from pairs of a first position and a key, if that has opened.
+    pub(super) fn from_keys(
+        slot_count: usize,
+        keys: impl Iterator<Item = (u64, Option<QueryKey>)>,
+    ) -> Self {
+        let queries = keys.map(|(first_position, mask_key)| Share {
+            first_position,
+            selections: match &mask_key {
+                Some(key) => key.expand_record_selections(slot_count).into(),
+                None => vec![0; slot_count * SELECTION_SIZE].into(),
+            },
+            mask_key,
+        });
+        Self {
+            slot_count,
+            queries: queries.collect(),
+        }
+    }
+
     /// Returns the entry gateway's shares, from pairs of a first position and an explicit share.
     pub(super) fn from_explicit_shares(slot_count: usize, shares: Vec<(u64, Arc<[u8]>)>) -> Self {
         let queries = shares

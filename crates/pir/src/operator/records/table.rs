@@ -51,8 +51,8 @@ pub struct RecordTable {
 }
 
 /// A leaf of the receipt tree after the work that does not depend on its table.
-pub(super) struct TableLeaf {
-    pub hash: FieldElement,
+pub struct TableLeaf {
+    pub(super) hash: FieldElement,
     position: u64,
     entries: Vec<Entry>,
     /// The levels of the batch tree, up to the first that has one node.
@@ -161,8 +161,22 @@ fn peel_entries(row_indexes: &[[usize; 3]]) -> Vec<(usize, usize)> {
 }
 
 impl RecordTable {
-    /// Rule RECORD-2: of the outputs of `leaves` with one lookup key, the table keeps the first.
     pub(super) fn new(leaves: &[TableLeaf], last_seal: &Header) -> Self {
+        Self {
+            seal_timestamp_ms: last_seal.context.timestamp_ms,
+            ..Self::from_leaves(leaves, last_seal.compute_digest())
+        }
+    }
+
+    /// Returns a table that no seal has ended. `digest` commits to the outputs of `leaves`.
+    pub(super) fn from_tail(leaves: &[TableLeaf], is_local: bool, digest: Digest) -> Self {
+        let mut table = Self::from_leaves(leaves, digest);
+        table.header.is_local = is_local;
+        table
+    }
+
+    /// Rule RECORD-2: of the outputs of `leaves` with one lookup key, the table keeps the first.
+    fn from_leaves(leaves: &[TableLeaf], salt_seed: Digest) -> Self {
         let mut keys = HashSet::with_capacity(leaves.iter().map(TableLeaf::entry_count).sum());
         let entries = (leaves.iter())
             .flat_map(|leaf| leaf.entries.iter().map(move |entry| (leaf, entry)))
@@ -189,14 +203,14 @@ impl RecordTable {
                 .filter_map(move |other| (other != index).then_some((index, other)))
         });
         let stored_rows = (0..).zip(&record_indexes);
-        let writer = RecordWriter::new(leaves, &records, last_seal);
+        let writer = RecordWriter::new(leaves, &records, salt_seed);
         let locations = Vec::from_iter(records.iter().map(|(leaf, entry)| RecordLocation {
             position: leaf.position,
             output_index: entry.output_index,
         }));
         Self {
             header: writer.header,
-            seal_timestamp_ms: last_seal.context.timestamp_ms,
+            seal_timestamp_ms: 0,
             stored_rows: (stored_rows.filter_map(|(row, &index)| Some((row, index?)))).collect(),
             dependencies: dependencies.collect(),
             bands: build_bands(&writer.header, &locations, |index, record| {
@@ -273,14 +287,11 @@ impl<'a> RecordWriter<'a> {
     fn new(
         leaves: &[TableLeaf],
         records: &'a [(&'a TableLeaf, &'a Entry)],
-        last_seal: &Header,
+        salt_seed: Digest,
     ) -> Self {
         let (first_position, receipt_siblings) =
             (leaves[0].position, list_receipt_siblings(leaves));
-        let salt = Digest::from_value(
-            "shardnote 4 record salt",
-            &(first_position, last_seal.compute_digest()),
-        );
+        let salt = Digest::from_value("shardnote 4 record salt", &(first_position, salt_seed));
         let level_counts = leaves.iter().map(|leaf| leaf.batch_levels.len());
         let batch_level_count = level_counts.max().unwrap_or(0).saturating_sub(1);
         let receipt_size = receipt_siblings.iter().map(Vec::len).max();
@@ -292,6 +303,7 @@ impl<'a> RecordWriter<'a> {
             depth: records.len().next_power_of_two().ilog2() as u8,
             salt: Salt(salt.0.as_chunks().0[0]),
             root: Node::default(),
+            is_local: false,
         };
         let empty_nodes =
             (0..batch_level_count).map(|level| get_empty_node(Domain::BatchNode, level).to_bytes());

@@ -1,0 +1,117 @@
+//! Computes one operator's answers from tail tables.
+
+use std::sync::Arc;
+
+use quick_cache::{Weighter, sync::Cache};
+use shardnote_protocol::digest::Digest;
+
+use super::ledger::TailLeaf;
+use crate::{
+    messages::{PublicKeyBytes, SealedKey},
+    operator::{
+        OperatorIdentity, Result,
+        records::{
+            shares::{CohortShares, answer_cohorts},
+            table::{RecordTable, TableLeaf},
+        },
+    },
+    query_key::QueryKey,
+    records::messages::{TableAnswer, TailAnswers, TailRange, TailRequest},
+};
+
+/// 4 s of all shards at the peak. An evicted table is built again.
+const MAX_TABLE_BYTE_COUNT: u64 = 128 << 20;
+/// The memory of a table without its rows.
+const EMPTY_TABLE_BYTE_COUNT: u64 = 8 << 10;
+const EXPECTED_TABLE_COUNT: usize = 1024;
+/// A call repeats the keys of the previous one, and opening a key costs as much as 20 answers.
+const MAX_KEY_COUNT: usize = 1 << 18;
+
+/// What tail tables are built from.
+pub trait TailSource {
+    /// See [`super::TailLedger::list_leaves`].
+    fn list_leaves(&self, range: &TailRange) -> Option<Vec<TailLeaf>>;
+
+    /// Returns `None` if the batch of `leaf` cannot be read. It may block.
+    fn read_leaf(&self, leaf: &TailLeaf) -> Option<TableLeaf>;
+}
+
+pub struct TailAnswerer {
+    /// By the digest of their leaves.
+    tables: Cache<Digest, Arc<RecordTable>, TableWeighter>,
+    /// By encapsulated key. `None` is a key that does not open.
+    keys: Cache<PublicKeyBytes, Option<QueryKey>>,
+}
+
+#[derive(Clone)]
+struct TableWeighter;
+
+impl Weighter<Digest, Arc<RecordTable>> for TableWeighter {
+    fn weight(&self, _: &Digest, table: &Arc<RecordTable>) -> u64 {
+        EMPTY_TABLE_BYTE_COUNT + table.byte_count() as u64
+    }
+}
+
+impl Default for TailAnswerer {
+    fn default() -> Self {
+        // With one shard, the cache admits the largest table.
+        let options = quick_cache::OptionsBuilder::new()
+            .shards(1)
+            .estimated_items_capacity(EXPECTED_TABLE_COUNT)
+            .weight_capacity(MAX_TABLE_BYTE_COUNT)
+            .build();
+        Self {
+            tables: Cache::with_options(
+                options.expect("both capacities are set"),
+                TableWeighter,
+                Default::default(),
+                Default::default(),
+            ),
+            keys: Cache::new(MAX_KEY_COUNT),
+        }
+    }
+}
+
+impl TailAnswerer {
+    /// Returns a peer's answers to `request`, or an error if that is malformed. It may block.
+    pub fn answer_request(
+        &self,
+        identity: &OperatorIdentity,
+        request: &TailRequest,
+        source: &impl TailSource,
+    ) -> Result<TailAnswers> {
+        request.count_slots()?;
+        let open_key = |key: &SealedKey| {
+            let open = || Ok::<_, ()>(identity.open_key(key).ok());
+            (key.operator_key == identity.public_key())
+                .then(|| self.keys.get_or_insert_with(&key.encapsulated_key, open))?
+                .ok()?
+        };
+        Ok(Vec::from_iter(request.tables.iter().map(
+            |(range, keys)| {
+                let keys = keys.iter().map(|key| (0, open_key(key)));
+                let shares = CohortShares::from_keys(request.slot_count.into(), keys);
+                self.answer_shares(range, &shares, source)
+            },
+        )))
+    }
+
+    /// Returns `None` if `source` lacks a batch of `range`.
+    pub(super) fn answer_shares(
+        &self,
+        range: &TailRange,
+        shares: &CohortShares,
+        source: &impl TailSource,
+    ) -> Option<TableAnswer> {
+        let leaves = source.list_leaves(range)?;
+        let digest = Digest::from_value("shardnote 4 tail table", &(range, &leaves));
+        let build_table = || {
+            let table_leaves = leaves.iter().map(|leaf| source.read_leaf(leaf));
+            let table_leaves: Vec<_> = table_leaves.collect::<Option<_>>().ok_or(())?;
+            let table = RecordTable::from_tail(&table_leaves, range.shard.is_some(), digest);
+            Ok::<_, ()>(Arc::new(table))
+        };
+        let table = self.tables.get_or_insert_with(&digest, build_table).ok()?;
+        answer_cohorts(&table, &[shares]).pop()
+    }
+}

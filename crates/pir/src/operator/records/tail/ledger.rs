@@ -1,0 +1,283 @@
+//! The headers of the recent batches of both trees, and the ranges of them that waits need.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    ops::Range,
+    time::Duration,
+};
+
+use borsh::BorshSerialize;
+use shardnote_protocol::{
+    chain::ShardId,
+    header::Header,
+    settlement::{AcceptMask, Decision},
+};
+
+use crate::{
+    operator::records::{recent::RecentLedger, table::MAX_RECORD_COUNT},
+    records::messages::{MAX_TAIL_LEAF_COUNT, TailRange},
+};
+
+/// A shard's block timestamps are divided into intervals of this percentage of an epoch, whose batches
+/// form one tick. So entry gateways name equal ranges, and a peer builds each table once.
+const INTERVAL_EPOCH_PERCENTAGE: u32 = 50;
+/// A tick is due this long after a block of a later interval, by which time the peers have its batches.
+const PEER_DELAY_EPOCH_PERCENTAGE: u32 = 5;
+/// Without such a block, it is due this long after its first one.
+const MAX_TICK_EPOCH_PERCENTAGE: u32 = 75;
+/// A shard is *stalled* once a batch or a minted leaf has had no usable table for this long.
+const STALL_EPOCH_PERCENTAGE: u32 = 125;
+/// At least 32 epochs, which is longer than a wait for an invoice. It bounds the bytes with which a
+/// stream catches up.
+const MAX_TICK_COUNT: usize = 64;
+/// The ticks have at most half of the leaves that peers and wallets keep.
+const MAX_TICK_LEAF_COUNT: u64 = MAX_TAIL_LEAF_COUNT / 2 / MAX_TICK_COUNT as u64;
+/// 25 s at the peak, which is longer than the tables of the seals are kept.
+const MAX_RECEIPT_LEAF_COUNT: u64 = 1 << 14;
+
+/// A batch at `position` of either tree.
+#[derive(Clone, Copy, BorshSerialize)]
+pub struct TailLeaf {
+    /// In a local tree, its mask accepts every shard.
+    pub decision: Decision,
+    /// The epoch of `decision`, or 0 in a local tree.
+    pub epoch: u64,
+    pub position: u64,
+}
+
+/// Times count from any fixed instant.
+pub struct TailLedger {
+    epoch: Duration,
+    receipt_leaves: LeafWindow,
+    shards: BTreeMap<ShardId, ShardTail>,
+}
+
+/// The tables that the waits of one shard need.
+pub struct TailPlan {
+    pub(super) shard: ShardId,
+    /// The local leaves before this position are minted.
+    pub(super) tail_start: u64,
+    /// A wait that lacks an unminted leaf before this position needs a sync.
+    pub(super) first_position: u64,
+    /// Consecutive ranges of the receipt tree, and then of the local tree.
+    pub(super) ranges: Vec<TailRange>,
+}
+
+/// The newest consecutive leaves of a tree.
+#[derive(Default)]
+struct LeafWindow(VecDeque<TailLeaf>);
+
+#[derive(Default)]
+struct ShardTail {
+    leaves: LeafWindow,
+    /// Consecutive, up to `batch_count`.
+    ticks: VecDeque<Tick>,
+    /// Of the newest block.
+    height: u64,
+    batch_count: u64,
+    minted_leaf_count: u64,
+    /// When `minted_leaf_count` has last changed.
+    minted_at: Duration,
+    /// The highest known number of minted batches. The seal that states it may be gone.
+    tail_start: u64,
+}
+
+struct Tick {
+    positions: Range<u64>,
+    output_count: usize,
+    /// The timestamp and the arrival of its first block.
+    timestamp_ms: u64,
+    started_at: Duration,
+    due_at: Duration,
+}
+
+impl TailLeaf {
+    fn output_count(&self) -> usize {
+        self.decision.batch.contents.output_count as usize
+    }
+}
+
+impl LeafWindow {
+    fn append_leaf(&mut self, leaf: TailLeaf, max_leaf_count: u64) {
+        if (self.0.back()).is_some_and(|last| last.position + 1 != leaf.position) {
+            self.0.clear();
+        }
+        if self.0.len() as u64 == max_leaf_count {
+            self.0.pop_front();
+        }
+        self.0.push_back(leaf);
+    }
+
+    /// Returns `None` unless it has all leaves at `positions`.
+    fn list_leaves(&self, positions: &Range<u64>) -> Option<impl Iterator<Item = &TailLeaf>> {
+        let first_position = self.0.front()?.position;
+        let start = positions.start.checked_sub(first_position)?;
+        let end = positions.end.checked_sub(first_position)?;
+        (start < end && end <= self.0.len() as u64)
+            .then(|| self.0.range(start as usize..end as usize))
+    }
+
+    /// Divides `positions` of the receipt tree into ranges that fit one table each.
+    fn split_range(&self, positions: Range<u64>) -> Vec<TailRange> {
+        let (mut ranges, mut output_count) = (Vec::<TailRange>::new(), 0);
+        for leaf in self.list_leaves(&positions).into_iter().flatten() {
+            output_count += leaf.output_count();
+            match ranges.last_mut() {
+                Some(range) if output_count <= MAX_RECORD_COUNT => range.positions.end += 1,
+                _ => {
+                    output_count = leaf.output_count();
+                    ranges.push(TailRange {
+                        shard: None,
+                        positions: leaf.position..leaf.position + 1,
+                    });
+                }
+            }
+        }
+        ranges
+    }
+}
+
+impl TailLedger {
+    pub fn new(epoch: Duration) -> Self {
+        Self {
+            epoch,
+            receipt_leaves: LeafWindow::default(),
+            shards: BTreeMap::new(),
+        }
+    }
+
+    /// Appends the root block with `header`, which has `decisions`.
+    pub fn append_seal(
+        &mut self,
+        header: &Header,
+        decisions: impl ExactSizeIterator<Item = Decision>,
+    ) {
+        let leaf_count = header.seal().map_or(0, |seal| seal.leaf_count);
+        let first_position = leaf_count.saturating_sub(decisions.len() as u64);
+        for (decision, position) in decisions.zip(first_position..) {
+            let leaf = TailLeaf {
+                decision,
+                epoch: header.height,
+                position,
+            };
+            (self.receipt_leaves).append_leaf(leaf, MAX_RECEIPT_LEAF_COUNT);
+        }
+    }
+
+    /// Appends a block of a shard, which has arrived at `now`. A gap drops the shard's earlier batches.
+    pub fn append_shard_block(&mut self, header: &Header, now: Duration) {
+        let Some((shard, summary)) = header.shard_summary() else {
+            return;
+        };
+        let (tail, batch) = (self.shards.entry(shard).or_default(), header.batch_header());
+        if tail.batch_count != batch.map_or(summary.batch_count, |batch| batch.index) {
+            *tail = ShardTail::default();
+        }
+        if tail.minted_leaf_count != summary.minted_seal.leaf_count {
+            (tail.minted_leaf_count, tail.minted_at) = (summary.minted_seal.leaf_count, now);
+        }
+        (tail.height, tail.batch_count) = (header.height, summary.batch_count);
+        let get_duration = |percentage: u32| self.epoch * percentage / 100;
+        let interval_ms = (get_duration(INTERVAL_EPOCH_PERCENTAGE).as_millis() as u64).max(1);
+        let timestamp_ms = header.context.timestamp_ms;
+        let leaf = batch.map(|batch| TailLeaf {
+            decision: Decision {
+                batch,
+                accept_mask: AcceptMask::ALL,
+            },
+            epoch: 0,
+            position: batch.index,
+        });
+        leaf.inspect(|&leaf| tail.leaves.append_leaf(leaf, MAX_TAIL_LEAF_COUNT));
+        let output_count = leaf.map_or(0, |leaf| leaf.output_count());
+        if let Some(tick) = tail.ticks.back_mut() {
+            if tick.timestamp_ms / interval_ms == timestamp_ms / interval_ms
+                && now < tick.due_at
+                && tick.positions.end - tick.positions.start < MAX_TICK_LEAF_COUNT
+                && tick.output_count + output_count <= MAX_RECORD_COUNT
+            {
+                tick.positions.end = summary.batch_count;
+                tick.output_count += output_count;
+                return;
+            }
+            tick.due_at = (tick.due_at).min(now + get_duration(PEER_DELAY_EPOCH_PERCENTAGE));
+        }
+        tail.ticks.extend(leaf.map(|leaf| Tick {
+            positions: leaf.position..summary.batch_count,
+            output_count,
+            timestamp_ms,
+            started_at: now,
+            due_at: now + get_duration(MAX_TICK_EPOCH_PERCENTAGE),
+        }));
+        if tail.ticks.len() > MAX_TICK_COUNT {
+            tail.ticks.pop_front();
+        }
+    }
+
+    /// Returns the leaves of `range`, or `None` if one is unknown or they exceed one table.
+    pub fn list_leaves(&self, range: &TailRange) -> Option<Vec<TailLeaf>> {
+        let window = match range.shard {
+            Some(shard) => &self.shards.get(&shard)?.leaves,
+            None => &self.receipt_leaves,
+        };
+        let leaves = Vec::from_iter(window.list_leaves(&range.positions)?.copied());
+        (leaves.iter().map(TailLeaf::output_count).sum::<usize>() <= MAX_RECORD_COUNT)
+            .then_some(leaves)
+    }
+
+    /// Rule RECORD-8: returns what the waits of each stalled shard need under its checkpoint in `recent`.
+    pub fn plan_shards(&mut self, recent: &RecentLedger, now: Duration) -> Vec<TailPlan> {
+        let shards = Vec::from_iter(self.shards.keys().copied()).into_iter();
+        Vec::from_iter(shards.filter_map(|shard| self.plan_tables(recent, shard, now)))
+    }
+
+    fn plan_tables(
+        &mut self,
+        recent: &RecentLedger,
+        shard: ShardId,
+        now: Duration,
+    ) -> Option<TailPlan> {
+        let (tail, (proof, summary)) = (self.shards.get_mut(&shard)?, recent.find_block(shard)?);
+        let stall_duration = self.epoch * STALL_EPOCH_PERCENTAGE / 100;
+        // An older checkpoint means that this process is late with the seals, which is no stall.
+        let is_stalled_since =
+            |time: Duration| proof.header.height == tail.height && now >= time + stall_duration;
+        let minted_count = summary.minted_seal.leaf_count;
+        let mut ranges = Vec::new();
+        if is_stalled_since(tail.minted_at)
+            && let Some(first_position) = recent.find_unlisted_start(minted_count)
+        {
+            ranges = self
+                .receipt_leaves
+                .split_range(first_position..minted_count);
+        }
+        let status = recent.find_minted_status(shard, summary);
+        let tail_start = (tail.tail_start).max(status.map_or(0, |status| status.batch_count));
+        tail.tail_start = tail_start;
+        let ticks = (tail.ticks.iter()).skip_while(|tick| tick.positions.end <= tail_start);
+        let first_position =
+            (tail.ticks.front()).map_or(tail.batch_count, |tick| tick.positions.start);
+        let is_late = |tick: &Tick| {
+            let lag_ms = (proof.header.context.timestamp_ms).saturating_sub(tick.timestamp_ms);
+            is_stalled_since(tick.started_at) || Duration::from_millis(lag_ms) >= stall_duration
+        };
+        let is_tail_due = ticks.clone().next().is_some_and(is_late);
+        if is_tail_due {
+            let due_ticks = ticks
+                .take_while(|tick| now >= tick.due_at && tick.positions.end <= summary.batch_count);
+            ranges.extend(due_ticks.map(|tick| TailRange {
+                shard: Some(shard),
+                positions: tick.positions.clone(),
+            }));
+        }
+        // After a restart, the ticks can start after a batch that has been unminted for long.
+        let has_gap =
+            tail_start < first_position && (is_tail_due || is_stalled_since(tail.minted_at));
+        (has_gap || !ranges.is_empty()).then_some(TailPlan {
+            shard,
+            tail_start,
+            first_position: if has_gap { first_position } else { 0 },
+            ranges,
+        })
+    }
+}
