@@ -15,5 +15,7 @@ listener waits for a reply. So its requests never see a record half applied. A f
 `payment_in_the_first_segment_of_a_long_tail_is_shown_and_spendable` and
 `records_replace_a_slow_download_of_the_tail_once_the_root_returns`. `watch_during_outage_shows_no_payment` is unchanged.
 
+**Replaced** by [tail tables](../tail-tables.md), which also renamed these tests.
+
 **Cost.** One request for a path follows each segment but the last. A wait still downloads all new blocks of its shard, about 350 KB/s
 at the peak. If the payer has paid the same tag key earlier in the outage, only the next sync finds the payment.

@@ -1,4 +1,4 @@
-//! Rules RECORD-8 and RECORD-9: runs the rounds over tail tables, and adds their answers to the streams.
+//! Rules RECORD-9 and RECORD-10: runs the rounds over tail tables, and adds their answers to the streams.
 
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;

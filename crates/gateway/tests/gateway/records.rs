@@ -136,7 +136,7 @@ async fn streams_the_certified_record_of_a_key_and_names_a_failed_peer() {
     .await;
 }
 
-/// Rule RECORD-8. The last block has no successor, and the stream no other update.
+/// Rule RECORD-9. The last block has no successor, and the stream no other update.
 #[tokio::test]
 async fn streams_the_record_of_an_unminted_batch() {
     let mut operators = OperatorNetwork::start().await;

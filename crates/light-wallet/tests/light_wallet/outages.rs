@@ -118,7 +118,7 @@ async fn measure_wait_bytes(
     calls.iter().map(|call| call.reply_size).sum()
 }
 
-/// Rule RECORD-8. A record grows only with the logarithm of a batch's size.
+/// Rule RECORD-9. A record grows only with the logarithm of a batch's size.
 #[tokio::test(start_paused = true)]
 async fn bytes_of_a_wait_grow_with_neither_the_outage_nor_the_traffic() {
     let healthy_byte_count = measure_wait_bytes(&[], 0, 4).await;

@@ -24,7 +24,7 @@ async fn refused_wait_backs_off_and_then_shows_its_payment() {
     let world = World::start().await;
     let phone = world.create_wallet().await;
     let (entry, invoice) = phone.issue_entry(Invoice, None).await.unwrap();
-    let method = "FollowRecords";
+    let method = "StreamRecords";
     world.set_all_faults(Some(Fault::Overloaded { method }));
     let end_overload = async {
         world.save_income(REMOTE_SHARD, &invoice, 50);

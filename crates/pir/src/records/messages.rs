@@ -57,7 +57,7 @@ pub struct RecordUpdate {
     pub tail_start: u64,
     /// The stream has skipped unminted leaves whose tail tables are gone, so only a sync reads them.
     pub has_tail_gap: bool,
-    /// Rule RECORD-8: the answers from tail tables, which move no position in the receipt tree.
+    /// Rule RECORD-9: the answers from tail tables, which move no position in the receipt tree.
     pub tail_answers: Vec<TableAnswer>,
 }
 

@@ -1,4 +1,4 @@
-//! Rules RECORD-8 and RECORD-9, on operators in memory.
+//! Rules RECORD-9 and RECORD-10, on operators in memory.
 
 use super::*;
 

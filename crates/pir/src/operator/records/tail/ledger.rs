@@ -225,7 +225,7 @@ impl TailLedger {
             .then_some(leaves)
     }
 
-    /// Rule RECORD-8: returns what the waits of each stalled shard need under its checkpoint in `recent`.
+    /// Rule RECORD-9: returns what the waits of each stalled shard need under its checkpoint in `recent`.
     pub fn plan_shards(&mut self, recent: &RecentLedger, now: Duration) -> Vec<TailPlan> {
         let shards = Vec::from_iter(self.shards.keys().copied()).into_iter();
         Vec::from_iter(shards.filter_map(|shard| self.plan_tables(recent, shard, now)))

@@ -1,4 +1,4 @@
-//! Rules RECORD-8 and RECORD-9: the records of final payments that no table of the seals shows soon.
+//! Rules RECORD-9 and RECORD-10: the records of final payments that no table of the seals shows soon.
 //!
 //! The entry gateway names ranges of leaves, and each operator builds their *tail tables* on demand. So
 //! the operators need not agree on whether a shard is stalled, and a peer keeps no state for a wait.

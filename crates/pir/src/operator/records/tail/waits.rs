@@ -110,7 +110,7 @@ impl TailWait {
         state.is_in_round.then_some((ranges, state.reroute_count))
     }
 
-    /// Rule RECORD-9: records the result for each range of the round that has run from `started_at` to
+    /// Rule RECORD-10: records the result for each range of the round that has run from `started_at` to
     /// `now`. A peer that keeps failing ends the stream only if another operator can replace it.
     pub(super) fn finish_round<'a>(
         &self,
