@@ -144,9 +144,10 @@ async fn sync_beside_the_stream_reads_the_blocks_before_the_tail_tables() {
     run_traffic(&world, 70).await;
     world.take_calls();
     assert!(watch_invoice(&phone, &entry, 12).await.is_some());
+    // One sync has a manifest of the minted batches, and one of the others.
     assert_eq!(
         count_calls(&world, ["StreamRecords", "GetManifest"]),
-        [1, 1]
+        [1, 2]
     );
 }
 
