@@ -12,7 +12,7 @@ use futures::future::join_all;
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use shardnote_api::proto::{self, Payload};
-use shardnote_api::{GatewayClient, Limits, MAX_REQUEST_BYTES, NETWORK_ID_HEADER};
+use shardnote_api::{ClientOptions, GatewayClient, Limits, MAX_REQUEST_BYTES, NETWORK_ID_HEADER};
 use shardnote_gateway::GatewayConfig;
 use shardnote_protocol::chain::{ChainId, ShardId};
 use shardnote_protocol::encoding::get_encoded_size;
@@ -57,12 +57,22 @@ impl GatewayProcess {
     }
 
     /// Starts the process on `cores`, or on all if there are none.
-    pub async fn spawn(network: &MockNetwork, mut config: GatewayConfig, cores: &[String]) -> Self {
+    pub async fn spawn(network: &MockNetwork, config: GatewayConfig, cores: &[String]) -> Self {
+        let program = std::env::var(PROGRAM_VARIABLE).ok();
+        Self::spawn_program(network, config, cores, program.as_deref()).await
+    }
+
+    /// `program` is another build of these tests.
+    pub async fn spawn_program(
+        network: &MockNetwork,
+        mut config: GatewayConfig,
+        cores: &[String],
+        program: Option<&str>,
+    ) -> Self {
         if config.listen_address.port() == 0 {
             config.listen_address = reserve_port().local_addr().unwrap();
         }
-        let program = (std::env::var_os(PROGRAM_VARIABLE))
-            .map_or_else(|| std::env::current_exe().unwrap(), Into::into);
+        let program = program.map_or_else(|| std::env::current_exe().unwrap(), Into::into);
         let mut command = Command::new(&program);
         if !cores.is_empty() {
             command = Command::new("taskset");
@@ -75,8 +85,11 @@ impl GatewayProcess {
             .kill_on_drop(true)
             .spawn()
             .unwrap();
-        let url = format!("http://{}", config.listen_address);
-        let client = network.create_client(&url, &Default::default());
+        let scheme = config.tls.as_ref().map_or("http", |_| "https");
+        let url = format!("{scheme}://{}", config.listen_address);
+        let certificate_file = (config.tls.as_ref()).map(|files| &*files.certificate_file);
+        let options = ClientOptions::from_ca_certificate_file(certificate_file).unwrap();
+        let client = network.create_client(&url, &options);
         wait_until(async || client.list_chain_tips().await.ok()).await;
         Self {
             address: config.listen_address,
@@ -105,14 +118,16 @@ impl GatewayProcess {
 
     pub fn describe_usage(&self) -> String {
         let status = self.read_proc_file("status");
-        let peak_memory = status
-            .lines()
-            .find_map(|line| line.strip_prefix("VmHWM:"))
-            .unwrap();
+        let [peak_memory, anonymous_memory] = ["VmHWM:", "RssAnon:"].map(|key| {
+            let mut lines = status.lines();
+            lines
+                .find_map(|line| line.strip_prefix(key))
+                .unwrap()
+                .trim()
+        });
         format!(
-            "cpu_seconds={:.1} peak_memory={}",
+            "cpu_seconds={:.1} peak_memory={peak_memory} anonymous_memory={anonymous_memory}",
             self.read_cpu_seconds(),
-            peak_memory.trim()
         )
     }
 }

@@ -28,7 +28,7 @@ use crate::measurements::{GatewayProcess, print_delays};
 use crate::mock_node::reserve_port;
 use crate::operator_network::derive_operator_key;
 
-const STEP: Duration = Duration::from_millis(100);
+pub const STEP: Duration = Duration::from_millis(100);
 const STEP_COUNT: u32 = 420;
 const PAYMENTS_PER_BLOCK: usize = 32;
 const SHARD_THREAD_COUNT: usize = 4;
@@ -39,7 +39,7 @@ const WAIT_STEP_COUNT: u32 = 90;
 const PAUSE_STEPS: std::ops::Range<u32> = 170..290;
 
 /// One block of each shard with payments, and their seal.
-struct Step {
+pub struct Step {
     heights: BTreeMap<ChainId, u64>,
     leaf_count: u64,
     /// That of one of its outputs.
@@ -47,7 +47,7 @@ struct Step {
 }
 
 /// The payments copy one template. Its tags recover unrelated keys for the new commitments.
-fn generate_step(network: &mut MockNetwork) -> Step {
+pub fn generate_step(network: &mut MockNetwork) -> Step {
     let (rng, mut key) = (&mut rand::rng(), None);
     for shard in network.genesis.clone().list_shards() {
         let shield = (network.ledger).generate_transaction(shard, Some(100_000), rng);
@@ -73,6 +73,34 @@ fn generate_step(network: &mut MockNetwork) -> Step {
             .collect(),
         leaf_count: (network.ledger.chains[&ChainId::Root].state.frontier()).leaf_count(),
         key: key.unwrap(),
+    }
+}
+
+/// Starts the threads that publish each of `steps` at its time. The zones and the root have the first
+/// thread, which follows the shards by half a step.
+pub fn publish_steps<'a>(
+    scope: &'a std::thread::Scope<'a, '_>,
+    network: &'a MockNetwork,
+    steps: &'a [Step],
+    start_time: Instant,
+) {
+    let publish_chains = move |thread_index: usize| {
+        let (mut max_lag, is_own) = (Duration::ZERO, |chain: &ChainId| match chain {
+            ChainId::Shard(shard) => 1 + usize::from(shard.0) % SHARD_THREAD_COUNT == thread_index,
+            _ => thread_index == 0,
+        });
+        for (index, step) in (0..).zip(steps) {
+            let due_time = start_time + STEP * index - STEP / 2 * u32::from(thread_index > 0);
+            std::thread::sleep(due_time - Instant::now());
+            max_lag = max_lag.max(due_time.elapsed());
+            for (&chain, &height) in step.heights.iter().rev().filter(|(chain, _)| is_own(chain)) {
+                network.publish_chain(chain, height);
+            }
+        }
+        println!("mock nodes: max_lag={max_lag:.1?}");
+    };
+    for thread_index in 0..=SHARD_THREAD_COUNT {
+        scope.spawn(move || publish_chains(thread_index));
     }
 }
 
@@ -162,22 +190,6 @@ async fn measure_member_tier() {
     let start_time = Instant::now() + STEP;
     let get_step_time = |index: u32| start_time + STEP * index;
     let read_cpu = || Vec::from_iter(processes.values().map(GatewayProcess::read_cpu_seconds));
-    // The zones and the root have the first thread, which follows the shards by half a step.
-    let publish_steps = |thread_index: usize| {
-        let (mut max_lag, is_own) = (Duration::ZERO, |chain: &ChainId| match chain {
-            ChainId::Shard(shard) => 1 + usize::from(shard.0) % SHARD_THREAD_COUNT == thread_index,
-            _ => thread_index == 0,
-        });
-        for (index, step) in (0..).zip(&steps) {
-            let due_time = get_step_time(index) - STEP / 2 * u32::from(thread_index > 0);
-            std::thread::sleep(due_time - Instant::now());
-            max_lag = max_lag.max(due_time.elapsed());
-            for (&chain, &height) in step.heights.iter().rev().filter(|(chain, _)| is_own(chain)) {
-                network.publish_chain(chain, height);
-            }
-        }
-        println!("mock nodes: max_lag={max_lag:.1?}");
-    };
     let measure_waits = async {
         let mut waits = Vec::new();
         for index in 0..WAIT_COUNT {
@@ -273,9 +285,7 @@ async fn measure_member_tier() {
     let measure_all = async { tokio::join!(measure_waits, measure_windows, measure_pause) };
     tokio::task::block_in_place(|| {
         std::thread::scope(|scope| {
-            for thread_index in 0..=SHARD_THREAD_COUNT {
-                scope.spawn(move || publish_steps(thread_index));
-            }
+            publish_steps(scope, &network, &steps, start_time);
             tokio::runtime::Handle::current().block_on(measure_all);
         })
     });

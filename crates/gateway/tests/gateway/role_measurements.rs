@@ -95,7 +95,7 @@ impl Workload {
 }
 
 /// Returns the cores on which this process may run.
-fn list_cores() -> Vec<String> {
+pub fn list_cores() -> Vec<String> {
     let status = std::fs::read_to_string("/proc/self/status").unwrap();
     let list = status
         .lines()
@@ -109,6 +109,13 @@ fn list_cores() -> Vec<String> {
         .split(',')
         .flat_map(expand_range)
         .collect()
+}
+
+/// Moves all threads of this process to `cores`.
+pub fn set_own_cores(cores: &[String]) {
+    let mut command = std::process::Command::new("taskset");
+    command.args(["-apc", &cores.join(","), &std::process::id().to_string()]);
+    assert!(command.output().unwrap().status.success());
 }
 
 /// With `SHARDNOTE_ALL_ROLES`, one process with all roles runs on the cores of the others instead.
@@ -168,13 +175,7 @@ async fn measure_roles() {
         }
         &[1, 2, 4]
     };
-    let mut command = std::process::Command::new("taskset");
-    command.args([
-        "-apc",
-        &cores[10..].join(","),
-        &std::process::id().to_string(),
-    ]);
-    assert!(command.output().unwrap().status.success());
+    set_own_cores(&cores[10..]);
 
     let workload = Arc::new(Workload {
         network_id: *network.genesis.id(),

@@ -14,27 +14,31 @@ use crate::mock_node::reserve_port;
 /// A reserved name that never resolves, so only the proxy can connect to it.
 const PROXIED_HOST: &str = "gateway.invalid";
 
-/// Starts a gateway with a new self-signed certificate, and returns options that trust it.
-async fn start_tls_gateway(network: &MockNetwork) -> (RunningGateway, ClientOptions) {
-    let identity =
-        rcgen::generate_simple_self_signed(["127.0.0.1".into(), PROXIED_HOST.into()]).unwrap();
+/// Writes a new self-signed certificate, and returns options that trust it.
+pub fn write_tls_identity(network: &MockNetwork) -> (TlsFiles, ClientOptions) {
+    let key = rcgen::KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256).unwrap();
+    let parameters = rcgen::CertificateParams::new(["127.0.0.1".into(), PROXIED_HOST.into()]);
+    let certificate_pem = parameters.unwrap().self_signed(&key).unwrap().pem();
     let directory = network.directory.path();
     let files = TlsFiles {
         certificate_file: directory.join("certificate.pem"),
         key_file: directory.join("key.pem"),
     };
-    std::fs::write(&files.certificate_file, identity.cert.pem()).unwrap();
-    std::fs::write(&files.key_file, identity.signing_key.serialize_pem()).unwrap();
-    let gateway = network
-        .start_gateway_with(|config| config.tls = Some(files))
-        .await;
+    std::fs::write(&files.certificate_file, &certificate_pem).unwrap();
+    std::fs::write(&files.key_file, key.serialize_pem()).unwrap();
     (
-        gateway,
+        files,
         ClientOptions {
-            ca_certificate_pem: Some(identity.cert.pem()),
+            ca_certificate_pem: Some(certificate_pem),
             ..ClientOptions::default()
         },
     )
+}
+
+async fn start_tls_gateway(network: &MockNetwork) -> (RunningGateway, ClientOptions) {
+    let (files, options) = write_tls_identity(network);
+    let gateway = network.start_gateway_with(|config| config.tls = Some(files));
+    (gateway.await, options)
 }
 
 /// Serves one SOCKS5 connection to [`PROXIED_HOST`] by relaying it to `target`.
