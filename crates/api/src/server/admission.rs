@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 use std::net::{IpAddr, SocketAddr};
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, Weak};
 use std::time::Duration;
 
@@ -22,6 +22,7 @@ use super::ServerOptions;
 use super::backlog::Backlog;
 use super::clients::ClientTable;
 use super::connections::{ConnectionHandle, ConnectionTable, SendTimer};
+use super::overload::OverloadGate;
 use super::quota::ClientQuota;
 use super::relay::find_relayed_quota;
 use super::responses::{ConnectionQuota, ResponseReservation};
@@ -51,6 +52,7 @@ pub(super) struct ServerContext {
     pub(super) clients: ClientTable,
     pub(super) connections: ConnectionTable,
     pub(super) shedder: Shedder,
+    pub(super) overload_gate: OverloadGate,
 }
 
 /// What the requests of one connection share.
@@ -62,6 +64,8 @@ pub(super) struct ConnectionContext {
     pub(super) activity: Notify,
     pub(super) read_backlog: ReadBacklog,
     peer_address: IpAddr,
+    /// Set by the first request of a probe or an operator.
+    has_added_exemption: AtomicBool,
     /// The quota against whose `client_max_connections` this connection counts.
     owner: Mutex<Option<(Arc<ClientQuota>, OwnedSemaphorePermit)>>,
     /// By client id and priority. A proxy's connection carries several clients.
@@ -77,6 +81,7 @@ impl ConnectionContext {
             activity: Notify::new(),
             read_backlog: ReadBacklog::default(),
             peer_address,
+            has_added_exemption: AtomicBool::new(false),
             owner: Mutex::default(),
             quotas: Mutex::default(),
         }
@@ -221,8 +226,13 @@ impl ConnectionContext {
         wait: Duration,
     ) -> Result<Response<Body>, ApiError> {
         let limits = &quota.pool.limits;
-        if !PROBE_PATHS.contains(&request.uri().path()) || quota.operator().is_some() {
+        let is_probe = PROBE_PATHS.contains(&request.uri().path());
+        let is_operator = quota.operator().is_some();
+        if !is_probe || is_operator {
             self.assign_owner(&quota)?;
+        }
+        if (is_probe || is_operator) && !self.has_added_exemption.swap(true, Ordering::Relaxed) {
+            self.server.overload_gate.add_exemption(self.peer_address);
         }
         if quota.request_rate.take_tokens(1) == 0 {
             return Err(quota.refuse_request(

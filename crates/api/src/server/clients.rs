@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex};
 use super::ServerOptions;
 use super::quota::{ClientQuota, QuotaPool, create_read_permits};
 
-const CLIENT_PREFIX_LENGTH: u32 = 64;
+pub(super) const CLIENT_PREFIX_LENGTH: u32 = 64;
 const MAX_TRACKED_CLIENT_COUNT: usize = 100_000;
 /// The blocking reads with one priority of all operators, and separately of all other clients.
 pub(super) const CONCURRENT_READS: usize = 16;

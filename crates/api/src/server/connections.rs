@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use socket2::{SockRef, TcpKeepalive};
-use tokio::net::TcpStream;
+use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until};
 
@@ -28,6 +28,22 @@ const MAX_SPARE_DESCRIPTOR_COUNT: u64 = 2048;
 /// A connection is closed when a response frame stays unsent for this long, plus its time at the
 /// minimum rate, or when the client acknowledges no byte for this long.
 const SEND_TIMEOUT: Duration = Duration::from_secs(120);
+
+/// The system lowers it to `net.core.somaxconn`.
+const MAX_ACCEPT_QUEUE_LENGTH: i32 = 65_535;
+
+/// Tokio's queue of 128 overflows in a burst of wallets, and each dropped one retries only after 1 s.
+pub(super) fn extend_accept_queue(listener: &TcpListener) {
+    if let Err(error) = SockRef::from(listener).listen(MAX_ACCEPT_QUEUE_LENGTH) {
+        tracing::warn!(%error, "cannot extend the queue of new connections");
+    }
+}
+
+/// Returns how many evicted connections may still be open beside `capacity` others, on spare
+/// descriptors. Without them, a full server would accept one connection for each turn of its runtime.
+pub(super) fn count_closing_slots(capacity: u32) -> usize {
+    (capacity / 32).min(MAX_SPARE_DESCRIPTOR_COUNT as u32 / 4) as usize
+}
 
 /// Lets TCP find a client that is gone. An HTTP/2 ping would queue behind a response, and so end a slow download.
 pub(super) fn configure_socket(socket: &TcpStream) -> io::Result<()> {
