@@ -17,7 +17,7 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::metrics::info::Info;
 use prometheus_client::registry::Registry;
-use shardnote_health::{Health, Problem, Severity};
+use shardnote_health::{Health, Problem, Severity, list_cache_sizes};
 use shardnote_protocol::chain::NetworkId;
 use tokio::net::TcpListener;
 use tonic::service::Routes;
@@ -204,6 +204,7 @@ pub fn encode_health_metrics(prefix: &str, health: &Health, refusals: &RefusalLo
         let seconds = ConstCounter::new(Duration::from(time).as_secs_f64());
         registry.register("cpu_seconds", "The CPU time of the process", seconds);
     }
+    register_memory_metrics(&mut registry);
     registry.register(
         "tcp_congestion_control",
         "The algorithm of new connections",
@@ -212,6 +213,23 @@ pub fn encode_health_metrics(prefix: &str, health: &Health, refusals: &RefusalLo
     let mut text = String::new();
     encode_registry(&mut text, &registry).expect("writing to a String cannot fail");
     text
+}
+
+fn register_memory_metrics(registry: &mut Registry) {
+    let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
+    let resident_kib = status.lines().find_map(|line| {
+        let value = line.strip_prefix("RssAnon:")?.strip_suffix("kB")?;
+        value.trim().parse::<i64>().ok()
+    });
+    if let Some(resident_kib) = resident_kib {
+        let help = "The resident memory of the process, without mapped files";
+        registry.register("resident_bytes", help, ConstGauge::new(resident_kib * 1024));
+    }
+    let caches = Family::<[(&str, &str); 1], Gauge>::default();
+    for (name, byte_count) in list_cache_sizes() {
+        (caches.get_or_create(&[("cache", name)])).set(byte_count.cast_signed());
+    }
+    registry.register("cache_bytes", "The memory of each cache", caches);
 }
 
 /// Warns if the host does not allow BBR. Then assesses `source` once in each `interval`, and logs when

@@ -11,6 +11,7 @@ use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 use rayon::prelude::*;
 use rayon::{ThreadPool, ThreadPoolBuilder};
+use shardnote_health::CacheGauge;
 use shardnote_protocol::digest::Digest;
 use shardnote_protocol::encryption::CompactOutput;
 use shardnote_protocol::tag::LookupKey;
@@ -40,14 +41,17 @@ impl Weighter<Digest, Keys> for ByteWeighter {
 
 pub struct LookupKeyCache {
     /// By the digest of the tags and commitments.
-    batches: Cache<Digest, Keys, ByteWeighter>,
+    batches: Arc<Cache<Digest, Keys, ByteWeighter>>,
+    _gauge: CacheGauge,
     recovered_count: AtomicU64,
 }
 
 impl LookupKeyCache {
     pub fn new() -> Self {
+        let batches = Arc::new(Cache::with_weighter(1 << 16, MAX_BYTE_COUNT, ByteWeighter));
         Self {
-            batches: Cache::with_weighter(1 << 16, MAX_BYTE_COUNT, ByteWeighter),
+            batches: batches.clone(),
+            _gauge: CacheGauge::register("lookup_keys", move || batches.weight()),
             recovered_count: AtomicU64::new(0),
         }
     }

@@ -4,6 +4,7 @@
 //! performs no I/O and reads no clock. `docs/monitoring.md` lists the problems.
 
 mod audit;
+mod caches;
 mod committee;
 mod gateway;
 mod maintenance;
@@ -21,6 +22,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;
 
 pub use audit::{AuditHealth, add_audit_problems, assess_audit};
+pub use caches::{CacheGauge, list_cache_sizes};
 pub use committee::{ChainCondition, CommitteeHealth, MemberHealth, NodeState, assess_committee};
 pub use gateway::{FollowedChain, GatewayObservation, assess_gateway};
 pub use maintenance::StopCheck;

@@ -14,6 +14,8 @@ use fjall::{
 };
 use shardnote_protocol::encoding::{decode, encode};
 
+use shardnote_health::CacheGauge;
+
 use crate::absence_cache::AbsenceCache;
 use crate::background::BackgroundThreads;
 use crate::compaction::{Compactor, PacingFilterFactory, build_fallback_strategy, list_levels};
@@ -48,6 +50,7 @@ const MAX_MEMTABLE_BYTES: u64 = 16 << 20;
 pub struct FjallStore {
     // The threads must end before the database closes, so this field is first.
     threads: BackgroundThreads,
+    _gauges: [CacheGauge; 3],
     compactor: Arc<Compactor>,
     /// For lookups of the state through snapshots.
     absence_cache: Arc<AbsenceCache>,
@@ -94,9 +97,10 @@ impl FjallStore {
             .map(|&table| {
                 database.keyspace(get_keyspace_name(table), || build_keyspace_options(table))
             })
-            .collect::<Result<_, _>>()?;
+            .collect::<Result<Vec<_>, _>>()?;
         let store = Self {
             threads: BackgroundThreads::default(),
+            _gauges: register_gauges(&database, &keyspaces[Table::State as usize]),
             compactor: Arc::default(),
             absence_cache: Arc::default(),
             sync_marker: Mutex::new(SyncMarker::load_or_create(directory)?),
@@ -262,6 +266,17 @@ impl FjallStore {
     fn get_keyspace(&self, table: Table) -> &Keyspace {
         &self.keyspaces[table as usize]
     }
+}
+
+fn register_gauges(database: &Database, state: &Keyspace) -> [CacheGauge; 3] {
+    let ([first, second], tree) = ([database; 2].map(Database::clone), state.tree.clone());
+    [
+        CacheGauge::register("store_blocks", move || first.cache_size()),
+        CacheGauge::register("store_memtables", move || second.write_buffer_size()),
+        CacheGauge::register("store_filters", move || {
+            (tree.pinned_filter_size() + tree.pinned_block_index_size()) as u64
+        }),
+    ]
 }
 
 fn get_keyspace_name(table: Table) -> &'static str {

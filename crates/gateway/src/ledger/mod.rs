@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use quick_cache::sync::Cache;
 use shardnote_api::{ApiError, ChainTip};
-use shardnote_health::Tip;
+use shardnote_health::{CacheGauge, Tip};
 use shardnote_protocol::certificate::HeaderProof;
 use shardnote_protocol::chain::ChainId;
 use shardnote_protocol::chain_map::ChainMap;
@@ -39,6 +39,8 @@ use crate::upstream::UpstreamPool;
 
 /// About 24 MB.
 const CACHED_GROUP_COUNT: usize = 1 << 17;
+/// With its key and its entry in the cache.
+const GROUP_BYTE_COUNT: usize = size_of::<Group>() + 56;
 /// The blocks outside the window that were read last, such as the head of a stopped chain.
 const CACHED_BLOCK_COUNT: usize = 256;
 
@@ -79,6 +81,18 @@ impl Ledger {
         };
         chains.iter().for_each(|chain| ledger.add_chain(*chain));
         ledger
+    }
+
+    /// Lists the caches in the metrics until the result is dropped.
+    pub fn register_gauges(self: &Arc<Self>) -> [CacheGauge; 2] {
+        let (first, second) = (self.clone(), self.clone());
+        let read_window = move || first.window.read().expect("no update panics").byte_count();
+        [
+            CacheGauge::register("recent_blocks", move || read_window() as u64),
+            CacheGauge::register("tree_groups", move || {
+                (second.groups.len() * GROUP_BYTE_COUNT) as u64
+            }),
+        ]
     }
 
     /// Makes `chain` a followed one. An archive must follow it.

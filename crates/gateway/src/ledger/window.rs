@@ -63,6 +63,10 @@ impl BlockWindow {
             .collect()
     }
 
+    pub fn byte_count(&self) -> usize {
+        self.byte_count
+    }
+
     pub fn get_arrival_time(&self, chain: ChainId, height: u64) -> Option<Instant> {
         Some(self.entries.get(&(chain, height))?.0)
     }

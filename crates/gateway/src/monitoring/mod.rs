@@ -25,7 +25,7 @@ use shardnote_api::SubmitResult;
 use shardnote_api::health::{HealthSource, METRICS_CONTENT_TYPE, add_health_routes};
 use shardnote_api::server::ServerCounters;
 use shardnote_health::{
-    FollowedChain, GatewayObservation, Health, ObservationTime, SubmissionWindow, Tip,
+    CacheGauge, FollowedChain, GatewayObservation, Health, ObservationTime, SubmissionWindow, Tip,
     add_upstream_problems, assess_gateway,
 };
 use shardnote_history::Coverage;
@@ -62,6 +62,8 @@ pub struct Monitor {
     has_operator_key: bool,
     lacks_proving_key: AtomicBool,
     counters: Counters,
+    _ledger_gauges: [CacheGauge; 2],
+    table_gauge: OnceLock<CacheGauge>,
     /// Unset if the gateway serves no light wallet.
     tables: OnceLock<Arc<Tables>>,
     /// Set if other processes hold the tables. It is empty for an ingest process, which needs none.
@@ -118,6 +120,8 @@ impl Monitor {
             lacks_proving_key: AtomicBool::new(false),
             activity: Mutex::new(RecentActivity::new(ledger.genesis.timing.epoch_ms)),
             counters: Counters::new(server_counters),
+            _ledger_gauges: ledger.register_gauges(),
+            table_gauge: OnceLock::new(),
             cached_report: Default::default(),
             tables: OnceLock::new(),
             sync_pool: OnceLock::new(),
@@ -153,7 +157,9 @@ impl Monitor {
     }
 
     pub fn watch_tables(&self, tables: Arc<Tables>) {
-        self.tables.get_or_init(|| tables);
+        self.tables.get_or_init(|| tables.clone());
+        let read_size = move || tables.metrics().cache_bytes;
+        (self.table_gauge).get_or_init(|| CacheGauge::register("tables", read_size));
     }
 
     pub fn watch_sync_pool(&self, pool: Arc<UpstreamPool>) {
