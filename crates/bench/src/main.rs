@@ -15,6 +15,9 @@ use shardnote_load::{LoadCommand, MergeCommand, network::NetworkCommand};
 use shardnote_privacy::PrivacyCommand;
 use shardnote_simulation::{Setup, SimulationOptions};
 
+#[global_allocator]
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
+
 /// Load, fault and cryptography benchmarks of shardnote.
 #[derive(Parser)]
 #[command(name = "shardnote-bench", version)]

@@ -153,9 +153,6 @@ impl WalletCommand {
     /// Runs the command.
     pub fn run(self) -> Result<Report> {
         let location = &self.location;
-        if matches!(self.action, Action::Serve(_)) {
-            serve::limit_arena_count();
-        }
         let has_allow_delay = self.action.has_allow_delay();
         let is_move = matches!(self.action, Action::Move(_));
         block_on(async {

@@ -1,6 +1,5 @@
 //! `serve`: the wallet's HTTP/JSON API. `docs/integration.md` describes it, and `/openapi.json` specifies it.
 
-mod allocator;
 mod approvals;
 mod commands;
 mod coverage;
@@ -36,10 +35,7 @@ use shardnote_protocol::amount::Amount;
 use shardnote_wallet::Wallet;
 use tokio::{net::TcpListener, sync::watch};
 
-pub(super) use self::{
-    allocator::limit_arena_count,
-    commands::{TokenAction, WebhookAction},
-};
+pub(super) use self::commands::{TokenAction, WebhookAction};
 use self::{
     database::Database,
     service::Service,
