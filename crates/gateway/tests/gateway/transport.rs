@@ -144,6 +144,21 @@ async fn client_names_a_refused_connection_a_timeout_and_a_bad_url() {
 }
 
 #[tokio::test]
+async fn the_refusal_of_an_unknown_method_names_it() {
+    let network = MockNetwork::start();
+    let gateway = network.start_gateway().await;
+    for method in ["/shardnote.v1.Gateway/Unknown", "/shardnote.v1.Unknown/Get"] {
+        let call = (gateway.client).call_with_payload::<u8>(method, &0u8, Default::default());
+        let error = call.await.unwrap_err();
+        let expected = format!("has no method={method}; upgrade the older");
+        assert!(
+            matches!(&error, ApiError::Rejected { detail } if detail.contains(&expected)),
+            "{error}"
+        );
+    }
+}
+
+#[tokio::test]
 async fn refuses_unsafe_configurations() {
     let network =
         MockNetwork::start_with(1, 1, |parameters| parameters.kind = NetworkKind::Benchmark);
