@@ -30,11 +30,15 @@ use crate::portable::BoxFuture;
 use crate::resolver::Resolver;
 use crate::server::relay::{RELAYED_CLIENT_HEADER, format_relayed_client};
 use crate::server::{ClientQuota, TlsError, read_ca_certificates};
-use crate::session::{AuthenticatedChannel, Credentials};
+use crate::session::{AuthenticatedChannel, Credentials, ServerId};
 use crate::{
     ApiError, CONNECTION_WINDOW_BYTES, KEEPALIVE_INTERVAL, KEEPALIVE_TIMEOUT, ResponseStream,
     Transport,
 };
+
+/// Each HTTP/2 frame costs its sender a system call. Wallets keep the default of 16 KiB, because they see
+/// the progress of a slow link only in whole frames.
+const GATEWAY_FRAME_BYTES: u32 = 128 << 10;
 
 /// How a client connects.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -167,6 +171,10 @@ pub(crate) fn create_connection(
         .initial_connection_window_size(CONNECTION_WINDOW_BYTES * 32)
         .http2_keep_alive_interval(KEEPALIVE_INTERVAL)
         .keep_alive_timeout(KEEPALIVE_TIMEOUT);
+    let server = (options.credentials.as_ref()).map(|credentials| credentials.server);
+    if matches!(server, Some(ServerId::Gateway(_))) {
+        endpoint = endpoint.max_frame_size(GATEWAY_FRAME_BYTES);
+    }
     let default_port = match endpoint.uri().scheme_str() {
         Some("https") => {
             let config = match &options.ca_certificate_pem {

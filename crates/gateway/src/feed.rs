@@ -135,7 +135,8 @@ impl FeedBuilder {
     }
 
     /// `outputs` are those of a certified batch.
-    pub fn build_batch(&self, outputs: Vec<CompactOutput>, is_new_block: bool) -> Batch {
+    pub fn build_batch(&self, mut outputs: Vec<CompactOutput>, is_new_block: bool) -> Batch {
+        outputs.shrink_to_fit();
         Batch {
             lookup_keys: (self.lookup_keys.as_ref()).map_or_else(Vec::new, |cache| {
                 cache.recover_keys(&outputs, is_new_block).to_vec()
@@ -200,6 +201,14 @@ impl BlockRecord {
 }
 
 impl Batch {
+    /// Returns its memory, with that of its tree.
+    pub fn estimate_byte_count(&self) -> usize {
+        const SMALLEST_TREE_BYTE_COUNT: usize = 768;
+        /// An output's tree nodes take less than 48 bytes.
+        const OUTPUT_BYTE_COUNT: usize = size_of::<(CompactOutput, Option<LookupKey>)>() + 48;
+        SMALLEST_TREE_BYTE_COUNT + self.outputs.len() * OUTPUT_BYTE_COUNT
+    }
+
     /// Tells whether [`Self::tree`] returns without hashing.
     pub fn has_tree(&self) -> bool {
         self.tree.get().is_some()
@@ -225,7 +234,10 @@ impl BorshSerialize for Batch {
 
 impl BorshDeserialize for Batch {
     fn deserialize_reader<R: std::io::Read>(reader: &mut R) -> std::io::Result<Self> {
-        let (outputs, lookup_keys, tree) = <(_, _, BatchTree)>::deserialize_reader(reader)?;
+        let (mut outputs, lookup_keys, tree) =
+            <(Vec<_>, _, BatchTree)>::deserialize_reader(reader)?;
+        // Borsh distrusts the length, so the vector has grown by doubling.
+        outputs.shrink_to_fit();
         let tree = OnceLock::from(tree);
         Ok(Self {
             outputs,

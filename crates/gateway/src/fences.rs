@@ -19,11 +19,14 @@ use shardnote_protocol::fence::{
 use shardnote_protocol::genesis::{COMMITTEE_SIZE, QUORUM_SIZE};
 use shardnote_protocol::signature::PublicKey;
 use tokio::sync::{Semaphore, mpsc, oneshot};
+use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 
 use crate::channel::CallClass;
 use crate::committee::Committee;
-use crate::ledger::Ledger;
+use crate::follower::ChainLateness;
+use crate::lag_breaker::LagBreaker;
+use crate::ledger::{Ledger, LedgerView};
 use crate::paying::PaymentReader;
 use crate::upstream::UpstreamPool;
 
@@ -93,6 +96,7 @@ struct VoteCollector {
     tracker: CommitteeTracker,
     ledger: Arc<Ledger>,
     payments: Arc<PaymentReader>,
+    breaker: LagBreaker,
     /// By signer index.
     call_permits: Vec<Arc<Semaphore>>,
 }
@@ -106,6 +110,7 @@ impl FenceBatcher {
         ledger: Arc<Ledger>,
         payments: Arc<PaymentReader>,
         pacer: BatchPacer,
+        lateness: Arc<ChainLateness>,
     ) -> (Self, impl Future<Output = Infallible>) {
         let epoch = committee.epoch;
         let create_permits = |_| Arc::new(Semaphore::new(MAX_OPEN_BATCH_COUNT));
@@ -115,6 +120,7 @@ impl FenceBatcher {
             tracker,
             ledger,
             payments,
+            breaker: LagBreaker::new(lateness, epoch),
             call_permits: (0..COMMITTEE_SIZE).map(create_permits).collect(),
         });
         Self::start(epoch, pacer, move |nonces| {
@@ -236,7 +242,7 @@ fn build_timeout_error() -> ApiError {
 impl VoteCollector {
     async fn fetch_fences(self: Arc<Self>, nonces: Vec<[u8; 32]>) -> Result<FenceRuns, ApiError> {
         let tree = NonceTree::new(&nonces);
-        let block = self.collect_votes(tree.root()).await?;
+        let block = (self.breaker.run_batch(self.collect_votes(tree.root()))).await?;
         let paths = (0..nonces.len()).map(|index| tree.get_path(index));
         Ok(vec![(block, paths.collect())])
     }
@@ -296,11 +302,18 @@ impl VoteCollector {
         votes: BTreeMap<u8, (FenceVote, PublicKey)>,
     ) -> Result<Option<FencedBlock>, ApiError> {
         let (ledger, chain) = (self.ledger.clone(), self.committee.chain);
-        let read = tokio::task::spawn_blocking(move || ledger.read_header_proof(chain, height));
-        let Ok(proof) = read.await else {
-            return Ok(None);
+        let view = LedgerView {
+            ledger: &self.ledger,
+            may_block: false,
         };
-        let (proof, committees) = (proof?, &self.tracker);
+        let block = match view.read_block(chain, height) {
+            Ok(block) => block,
+            Err(_) => match spawn_blocking(move || ledger.read_block(chain, height)).await {
+                Ok(block) => block?,
+                Err(_) => return Ok(None),
+            },
+        };
+        let (proof, committees) = (block.proof.clone(), &self.tracker);
         let Ok(seats) = committees.find_signing_seats(chain, &proof.certificate) else {
             return Ok(None);
         };

@@ -1,8 +1,9 @@
 //! The ingest role: follows chains into the archive, and serves the operator's other processes.
 
 use std::sync::Arc;
+use std::time::Duration;
 
-use futures::{FutureExt, StreamExt, stream};
+use futures::{FutureExt, Stream, StreamExt, stream};
 use shardnote_api::proto::ingest_server::Ingest;
 use shardnote_api::proto::{Empty, Payload};
 use shardnote_api::server::Scheduler;
@@ -10,6 +11,7 @@ use shardnote_api::service::{PayloadStream, decode_request, get_client_quota};
 use shardnote_protocol::chain::{ChainId, ShardId};
 use shardnote_protocol::signature::PublicKey;
 use tokio::sync::broadcast;
+use tokio::time::{Instant, sleep_until};
 use tonic::{Request, Response, Status};
 
 use crate::chains::ChainStarter;
@@ -27,12 +29,14 @@ use crate::trees::maintain_tree;
 /// About 10 s and 170 MB of the peak. A subscriber that is further behind must subscribe again. Its
 /// queries for the lost updates cost both sides more than the updates would have.
 const MAX_UNSENT_UPDATE_COUNT: usize = 8192;
+const MIN_SEND_INTERVAL: Duration = Duration::from_millis(3);
 
 /// Adds the tasks that extend and maintain the archive of `reader` to `chains`.
 pub fn start_following(
     reader: ArchiveReader,
     ledger: Arc<Ledger>,
     monitor: Arc<Monitor>,
+    lateness: Arc<ChainLateness>,
     committees: &Arc<Committees>,
     chains: &mut ChainStarter,
 ) -> Arc<Publisher> {
@@ -54,7 +58,6 @@ pub fn start_following(
         Some(history_tasks.clone().maintain_chain(committee).boxed())
     });
     let (sources, writer) = (committees.clone(), publisher.clone());
-    let lateness = Arc::<ChainLateness>::default();
     chains.add_following_part(move |chain| {
         let follower = Follower::new(
             sources.get_committee(chain),
@@ -64,6 +67,25 @@ pub fn start_following(
         Some(follower.follow_chain().boxed())
     });
     publisher
+}
+
+/// An update after a pause leaves at once. Later ones leave together, and so share their system calls.
+fn stream_updates<T: Clone>(
+    receiver: broadcast::Receiver<T>,
+) -> impl Stream<Item = Result<T, Status>> {
+    let state = (receiver, Instant::now());
+    stream::try_unfold(state, async |(mut receiver, mut next_send_time)| {
+        let is_first = receiver.is_empty();
+        if is_first && next_send_time > Instant::now() {
+            sleep_until(next_send_time).await;
+        }
+        let update = (receiver.recv().await)
+            .map_err(|error| Status::unavailable(format!("the subscription has ended: {error}")))?;
+        if is_first {
+            next_send_time = Instant::now() + MIN_SEND_INTERVAL;
+        }
+        Ok(Some((update, (receiver, next_send_time))))
+    })
 }
 
 pub struct IngestService {
@@ -98,13 +120,7 @@ impl Ingest for IngestService {
         let encode_state =
             |chain| Ok(FeedUpdate::from_state(chain, ledger.get_state(chain)).to_payload());
         let states = Vec::from_iter(ledger.list_chains().map(encode_state));
-        let updates =
-            stream::try_unfold(receiver, async |mut receiver| match receiver.recv().await {
-                Ok(payload) => Ok(Some((payload, receiver))),
-                Err(error) => Err(Status::unavailable(format!(
-                    "the subscription has ended: {error}"
-                ))),
-            });
+        let updates = stream_updates(receiver);
         Ok(Response::new(stream::iter(states).chain(updates).boxed()))
     }
 
@@ -128,5 +144,30 @@ impl Ingest for IngestService {
         Ok(Response::new(
             answer.map_err(|_| Status::internal("the query failed"))??,
         ))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::TryStreamExt;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn only_updates_that_follow_another_closely_wait() {
+        let ((sender, receiver), start_time) = (broadcast::channel(8), Instant::now());
+        let send_updates = async {
+            for time_ms in [10, 11, 12, 14, 30] {
+                sleep_until(start_time + Duration::from_millis(time_ms)).await;
+                sender.send(time_ms).unwrap();
+            }
+        };
+        let updates = stream_updates(receiver).take(5);
+        let arrivals = updates.map_ok(|time_ms| (time_ms, start_time.elapsed().as_millis()));
+        let (arrivals, ()) = tokio::join!(arrivals.try_collect::<Vec<_>>(), send_updates);
+        assert_eq!(
+            arrivals.unwrap(),
+            [(10, 10), (11, 13), (12, 13), (14, 16), (30, 30)]
+        );
     }
 }

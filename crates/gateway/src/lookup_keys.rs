@@ -16,8 +16,10 @@ use shardnote_protocol::digest::Digest;
 use shardnote_protocol::encryption::CompactOutput;
 use shardnote_protocol::tag::LookupKey;
 
-/// About 90 s of the peak.
-const MAX_BYTE_COUNT: u64 = 64 << 20;
+use crate::recent_cache::create_recent_cache;
+
+/// The newest 100 s of the peak.
+const MAX_BYTE_COUNT: u64 = 96 << 20;
 const ENTRY_OVERHEAD_BYTE_COUNT: usize = 128;
 /// Fewer outputs are not worth the handover to another thread.
 const CHUNK_OUTPUT_COUNT: usize = 128;
@@ -48,7 +50,7 @@ pub struct LookupKeyCache {
 
 impl LookupKeyCache {
     pub fn new() -> Self {
-        let batches = Arc::new(Cache::with_weighter(1 << 16, MAX_BYTE_COUNT, ByteWeighter));
+        let batches = Arc::new(create_recent_cache(1 << 16, MAX_BYTE_COUNT, ByteWeighter));
         Self {
             batches: batches.clone(),
             _gauge: CacheGauge::register("lookup_keys", move || batches.weight()),

@@ -28,12 +28,14 @@ use tokio::task::JoinSet;
 use tonic::service::Routes;
 
 use crate::archive::Archive;
+use crate::batch_cache::BatchCache;
 use crate::chains::ChainStarter;
 use crate::committee::Committees;
 use crate::config::{GatewayConfig, GatewayRole, add_network_options};
 use crate::error::GatewayError;
 use crate::feed::FeedBuilder;
 use crate::fences::{BatchPacer, FenceBatcher, FenceBatchers};
+use crate::follower::ChainLateness;
 use crate::forwarding::{Forwarder, GrpcIo, ProofScreen};
 use crate::ingest::{IngestService, start_following};
 use crate::ledger::{Ledger, Source};
@@ -216,6 +218,7 @@ impl Settings {
         Ok(ArchiveReader {
             trees: Arc::new(Trees::open(&config.data_directory, archive.clone())?),
             archive,
+            batches: Arc::new(BatchCache::new()),
             builder: FeedBuilder {
                 network_id: *self.network.genesis.id(),
                 lookup_keys: recovers_tags.then(|| Arc::new(LookupKeyCache::new())),
@@ -288,13 +291,20 @@ impl Assembly {
     /// Fills the ledger from the nodes.
     fn start_ingest(&mut self, routes: Routes, reader: ArchiveReader) -> (Routes, FenceBatchers) {
         let tracker = reader.archive.committees.clone();
-        let fences = self.start_fences(tracker.clone());
+        let lateness = Arc::<ChainLateness>::default();
+        let fences = self.start_fences(tracker.clone(), lateness.clone());
         // A feed without lookup keys would give the receivers tables in which no payment is found.
         let feed_key =
             (self.settings.operator_key.as_ref()).filter(|_| reader.builder.lookup_keys.is_some());
         let (ledger, monitor) = (self.ledger.clone(), self.monitor.clone());
-        let publisher =
-            start_following(reader, ledger, monitor, &self.committees, &mut self.chains);
+        let publisher = start_following(
+            reader,
+            ledger,
+            monitor,
+            lateness,
+            &self.committees,
+            &mut self.chains,
+        );
         let mut routes = add_key_change_service(routes, &tracker);
         if let Some(key) = feed_key {
             let service = IngestService {
@@ -310,7 +320,11 @@ impl Assembly {
     }
 
     /// Collects the fence votes of each followed shard.
-    fn start_fences(&mut self, tracker: CommitteeTracker) -> FenceBatchers {
+    fn start_fences(
+        &mut self,
+        tracker: CommitteeTracker,
+        lateness: Arc<ChainLateness>,
+    ) -> FenceBatchers {
         let (committees, ledger) = (self.committees.clone(), self.ledger.clone());
         let (payments, pacer) = (self.payments.clone(), BatchPacer::default());
         self.start_batchers(move |shard| {
@@ -321,6 +335,7 @@ impl Assembly {
                 ledger.clone(),
                 payments.clone(),
                 pacer.clone(),
+                lateness.clone(),
             )
         })
     }

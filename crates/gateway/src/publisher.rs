@@ -36,6 +36,7 @@ impl Publisher {
             archive,
             trees,
             builder,
+            ..
         } = &self.reader;
         let contents = builder.build_contents(segment, archive.get_state(chain).height());
         let mut groups = Vec::new();

@@ -16,11 +16,13 @@ use shardnote_protocol::chain::ChainId;
 use shardnote_protocol::compact::CompactBlock;
 use shardnote_protocol::encoding::encode;
 use shardnote_protocol::encryption::CompactOutput;
+use shardnote_protocol::header::Header;
 use shardnote_protocol::settlement::BatchHeader;
 use shardnote_protocol::tree::{Group, GroupId};
 use shardnote_store::ScanLimit;
 
 use crate::archive::Archive;
+use crate::batch_cache::BatchCache;
 use crate::feed::{Batch, FeedBlock, FeedBuilder, list_outputs};
 use crate::ledger::BatchBlock;
 use crate::trees::{Trees, find_first_height};
@@ -45,6 +47,7 @@ pub struct ArchiveReader {
     pub archive: Arc<Archive>,
     pub trees: Arc<Trees>,
     pub builder: FeedBuilder,
+    pub batches: Arc<BatchCache>,
 }
 
 /// A read of one chain.
@@ -117,11 +120,14 @@ impl Query for BatchesQuery {
     const PRIORITY: Priority = Priority::Wait;
     type Answer = Vec<Arc<Batch>>;
 
-    fn answer(self, reader: &ArchiveReader, chain: ChainId) -> Result<Self::Answer, ApiError> {
-        let batches = OutputsQuery(self.0).answer(reader, chain)?.into_iter();
-        Ok(batches
-            .map(|outputs| Arc::new(reader.builder.build_batch(outputs, false)))
-            .collect())
+    fn answer(self, reader: &ArchiveReader, _: ChainId) -> Result<Self::Answer, ApiError> {
+        let read_batch = |header| {
+            reader.batches.get_or_build(header, || {
+                let outputs = require_record(reader.read_outputs(header))?;
+                Ok(reader.builder.build_batch(outputs, false))
+            })
+        };
+        self.0.iter().map(read_batch).collect()
     }
 }
 
@@ -163,9 +169,11 @@ impl Query for LocalBatchesQuery {
             let outputs = require_record(list_outputs(&block))?;
             output_count += outputs.len() as u64;
             next_height = Some(block.header.height + 1);
+            let header = require_record(block.header.batch_header())?;
+            let build_batch = || Ok(reader.builder.build_batch(outputs, false));
             batches.push((
                 Arc::new(reader.builder.build_block(&block, proof)),
-                Arc::new(reader.builder.build_batch(outputs, false)),
+                reader.batches.get_or_build(&header, build_batch)?,
             ));
             if output_count > self.max_output_count.min(MAX_LOCAL_OUTPUT_COUNT) {
                 break;
@@ -316,15 +324,20 @@ impl ArchiveReader {
         let shard = batch.source_shard;
         let zone = self.archive.genesis.get_parent(ChainId::Shard(shard))?;
         let history = self.archive.get_history(zone);
-        let has_batch = |height| {
-            let header = history.read_block(height).ok_or(())?.header;
-            let mut statuses = header.zone_summary().ok_or(())?.shards.iter();
-            Ok::<_, ()>(
-                statuses.any(|status| status.shard == shard && status.batch_count > batch.index),
-            )
+        let has_batch = |header: &Header| {
+            let mut statuses = header.zone_summary()?.shards.iter();
+            Some(statuses.any(|status| status.shard == shard && status.batch_count > batch.index))
         };
-        let heights = 1..self.archive.get_state(zone).height() + 1;
-        let zone_height = find_first_height(heights, has_batch).ok()?;
+        // A process that is behind is asked again and again, so it must fail without reading a block.
+        let state = self.archive.get_state(zone);
+        has_batch(state.header.as_ref()?)?.then_some(())?;
+        let check_height = |height| {
+            (history
+                .read_block(height)
+                .and_then(|block| has_batch(&block.header)))
+            .ok_or(())
+        };
+        let zone_height = find_first_height(1..state.height() + 1, check_height).ok()?;
         let (Body::Zone(reports) | Body::LegacyZone(reports)) =
             history.read_block(zone_height)?.body
         else {

@@ -37,11 +37,17 @@ impl LatenessFlag {
         }
     }
 
+    pub fn is_process_overloaded(&self) -> bool {
+        self.chains.is_process_overloaded()
+    }
+}
+
+impl ChainLateness {
     /// A lost site makes at most 3 of 10 sources fail, so it does not count as an overload.
     pub fn is_process_overloaded(&self) -> bool {
-        let late_count = self.chains.late_count.load(Ordering::Relaxed);
+        let late_count = self.late_count.load(Ordering::Relaxed);
         late_count >= MIN_LATE_CHAIN_COUNT
-            && 2 * late_count > self.chains.chain_count.load(Ordering::Relaxed)
+            && 2 * late_count > self.chain_count.load(Ordering::Relaxed)
     }
 }
 

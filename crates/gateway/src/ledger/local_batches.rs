@@ -17,6 +17,7 @@ use super::view::NOT_IN_MEMORY;
 use super::window::estimate_byte_count;
 use crate::feed::{Batch, FeedBlock};
 use crate::queries::{LocalBatchesQuery, require_record};
+use crate::recent_cache::create_recent_cache;
 
 /// Holds the short tails of 128 shards.
 const MAX_CACHED_BYTE_COUNT: u64 = 48 << 20;
@@ -48,11 +49,17 @@ pub(super) struct OldBatches(Cache<(ChainId, u64), BatchBlock, ByteWeighter>);
 
 impl Default for OldBatches {
     fn default() -> Self {
-        Self(Cache::with_weighter(
+        Self(create_recent_cache(
             1 << 12,
             MAX_CACHED_BYTE_COUNT,
             ByteWeighter,
         ))
+    }
+}
+
+impl OldBatches {
+    pub fn byte_count(&self) -> u64 {
+        self.0.weight()
     }
 }
 

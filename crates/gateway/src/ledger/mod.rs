@@ -13,6 +13,7 @@ mod window;
 use std::sync::{Arc, RwLock};
 use std::time::Duration;
 
+use quick_cache::UnitWeighter;
 use quick_cache::sync::Cache;
 use shardnote_api::{ApiError, ChainTip};
 use shardnote_health::{CacheGauge, Tip};
@@ -35,6 +36,7 @@ use self::window::{BlockWindow, Entry};
 use crate::archive::ChainState;
 use crate::feed::{FeedBlock, FeedUpdate};
 use crate::queries::{ArchiveReader, BlockQuery, Query, require_record};
+use crate::recent_cache::create_recent_cache;
 use crate::upstream::UpstreamPool;
 
 /// About 24 MB.
@@ -73,9 +75,17 @@ impl Ledger {
             window: RwLock::new(BlockWindow::new(Duration::from_millis(
                 genesis.timing.epoch_ms,
             ))),
-            old_blocks: Cache::new(CACHED_BLOCK_COUNT),
+            old_blocks: create_recent_cache(
+                CACHED_BLOCK_COUNT,
+                CACHED_BLOCK_COUNT as u64,
+                UnitWeighter,
+            ),
             old_batches: OldBatches::default(),
-            groups: Cache::new(CACHED_GROUP_COUNT),
+            groups: create_recent_cache(
+                CACHED_GROUP_COUNT,
+                CACHED_GROUP_COUNT as u64,
+                UnitWeighter,
+            ),
             genesis,
             source,
         };
@@ -84,11 +94,12 @@ impl Ledger {
     }
 
     /// Lists the caches in the metrics until the result is dropped.
-    pub fn register_gauges(self: &Arc<Self>) -> [CacheGauge; 2] {
-        let (first, second) = (self.clone(), self.clone());
+    pub fn register_gauges(self: &Arc<Self>) -> [CacheGauge; 3] {
+        let [first, second, third] = [self; 3].map(Arc::clone);
         let read_window = move || first.window.read().expect("no update panics").byte_count();
         [
             CacheGauge::register("recent_blocks", move || read_window() as u64),
+            CacheGauge::register("old_batches", move || third.old_batches.byte_count()),
             CacheGauge::register("tree_groups", move || {
                 (second.groups.len() * GROUP_BYTE_COUNT) as u64
             }),

@@ -6,9 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use shardnote_protocol::chain::ChainId;
-use shardnote_protocol::encryption::CompactOutput;
 use shardnote_protocol::header::Header;
-use shardnote_protocol::tag::LookupKey;
 use tokio::time::Instant;
 
 use super::BatchBlock;
@@ -91,10 +89,8 @@ impl BlockWindow {
 }
 
 pub(super) fn estimate_byte_count((block, batch): &Entry) -> usize {
-    /// The certificate, the map entry and the smallest batch tree.
-    const FIXED_BYTE_COUNT: usize = 2048;
-    /// An output's tree nodes take less than 48 bytes.
-    const OUTPUT_BYTE_COUNT: usize = size_of::<(CompactOutput, Option<LookupKey>)>() + 48;
+    /// The certificate and the map entry.
+    const FIXED_BYTE_COUNT: usize = 1280;
     let status_byte_count =
         |status: &shardnote_protocol::compact::NetworkStatus| size_of_val(&*status.shards);
     FIXED_BYTE_COUNT
@@ -103,7 +99,5 @@ pub(super) fn estimate_byte_count((block, batch): &Entry) -> usize {
         + size_of_val(&*block.transactions)
         + size_of_val(&*block.decisions)
         + block.status.as_ref().map_or(0, status_byte_count)
-        + batch
-            .as_ref()
-            .map_or(0, |batch| batch.outputs.len() * OUTPUT_BYTE_COUNT)
+        + batch.as_deref().map_or(0, Batch::estimate_byte_count)
 }

@@ -62,7 +62,7 @@ pub struct Monitor {
     has_operator_key: bool,
     lacks_proving_key: AtomicBool,
     counters: Counters,
-    _ledger_gauges: [CacheGauge; 2],
+    _ledger_gauges: [CacheGauge; 3],
     table_gauge: OnceLock<CacheGauge>,
     /// Unset if the gateway serves no light wallet.
     tables: OnceLock<Arc<Tables>>,
