@@ -27,5 +27,16 @@ a branch that an earlier one has undone, so the digests are forgotten whenever t
 | **Keep only batches that the root's restore point has decided** | Built. The payment is then undone on both sides, without a fee, and a repeated id pays it once |
 
 The cut cannot wait for ever: while the root is down, payments within a shard are still saved, and a restore may lose only 10 s of them. So a batch without
-any stored seal enters the cut after 3 epochs, which is the bound of settlement. If the root seals it later than that, and every disk is lost before the
-next increment, it is still refunded. `backup verify` lists those blocks.
+any stored seal enters the cut after 3 epochs, which is the bound of settlement.
+
+| What measures the 3 epochs | Verdict |
+|---|---|
+| The recorder's clock | Failed. It also advances after the loss of every node, so a `--follow` that kept running, or any later `--from`, admitted the last batches, which had settled |
+| The newest stored block | Rejected. A survivor has later blocks, whose seals are lost |
+| **The root's tip, or the newest block of the consistent cut while no stored block cites a missing seal** | Built. Idle chains make empty blocks, so this time advances during an outage and stops with a loss |
+| The same, with `refund_timeout` instead of 3 epochs | Rejected, see below |
+
+One case has no fix in the backup. During an outage, an increment at time T must hold the batches up to T - 7 s, because the next one follows 3 s later.
+A root that returns accepts each batch for 10 epochs (MASK-2), so it can settle the batch of T - 7 s until T + 3 s. If every disk is lost just after
+that, the restore either refunds the payment or has lost more than 10 s. Waiting would undo further saved payments after every loss during an outage,
+and the payee would lack the money in both designs. Only the first option of the table above removes the case.

@@ -16,7 +16,8 @@ use crate::Point;
 
 /// Bounds the memory while another chain holds the cut back.
 const MAX_CANDIDATE_COUNT: usize = 4096;
-/// A healthy network decides a batch within this many epochs. No cut waits longer for a seal.
+/// A healthy network decides a batch within this many epochs. No cut waits for a seal once certified blocks
+/// show that it is later than that.
 const MAX_SEAL_DELAY_EPOCH_COUNT: u64 = 3;
 
 /// By chain, its restore point and then its later certified blocks.
@@ -49,16 +50,17 @@ impl CutFinder {
         }
     }
 
-    /// Advances the restore points as far as possible, and returns them. `now_ms` is the Unix time.
-    pub fn advance_cut(&mut self, epoch_ms: u64, now_ms: u64) -> BTreeMap<ChainId, Point> {
+    /// Advances the restore points as far as possible, and returns them.
+    pub fn advance_cut(&mut self, epoch_ms: u64) -> BTreeMap<ChainId, Point> {
         let max_delay_ms = MAX_SEAL_DELAY_EPOCH_COUNT * epoch_ms;
         let get_root = |cut: &Cut| &self.0[&ChainId::Root][cut[&ChainId::Root]].point;
         let tips = Cut::from_iter((self.0.iter()).map(|(&chain, list)| (chain, list.len() - 1)));
         let newest_root = get_root(&tips);
-        let consistent = self.lower_cut(tips, |_, _, _| false);
+        let consistent = self.lower_cut(tips.clone(), |_, _, _| false);
+        let observed_ms = self.find_observed_time_ms(&tips, &consistent);
         let decided = self.lower_cut(consistent.clone(), |cut, chain, batch| {
             let is_overdue = batch.height > newest_root.get_cited_height(chain)
-                && batch.timestamp_ms.abs_diff(now_ms) > max_delay_ms;
+                && observed_ms.saturating_sub(batch.timestamp_ms) > max_delay_ms;
             batch.height > get_root(cut).get_cited_height(chain) && !is_overdue
         });
         // Blocks without a certificate of their own can rule out every recent cut of decided batches.
@@ -73,6 +75,22 @@ impl CutFinder {
             (chain, candidates[0].point.clone())
         };
         self.0.iter_mut().map(advance_chain).collect()
+    }
+
+    /// Returns the Unix time up to which the stored blocks show no seal after the root's tip. The local clock
+    /// cannot tell a late seal from a lost one, because it also advances after the loss of every node.
+    fn find_observed_time_ms(&self, tips: &Cut, consistent: &Cut) -> u64 {
+        let get_point = |(chain, &index): (&ChainId, &usize)| &self.0[chain][index].point;
+        let root = get_point((&ChainId::Root, &tips[&ChainId::Root]));
+        let has_missing_seal = (tips.iter().map(get_point))
+            .any(|tip| tip.get_cited_height(ChainId::Root) > root.height);
+        if has_missing_seal {
+            return root.timestamp_ms;
+        }
+        // A zone's block beyond `consistent` can report missing shard blocks that have minted a later seal.
+        (consistent.iter().map(get_point)).fold(root.timestamp_ms, |time_ms, point| {
+            time_ms.max(point.timestamp_ms)
+        })
     }
 
     /// Returns the newest cut up to `cut` that cites nothing beyond itself, and in which no shard's last

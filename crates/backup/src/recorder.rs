@@ -143,7 +143,7 @@ impl Recorder {
                     "RESTART-2: a recovery record has abandoned blocks, so the backup continues after an earlier increment"
                 );
                 // The newest increment is the default of a restore, so it must not stay the abandoned one.
-                self.write_increment(true, now_ms)?;
+                self.write_increment(true)?;
             }
             (round.is_truncated, round.has_abandoned_blocks) = (true, true);
             return Ok(round);
@@ -170,7 +170,7 @@ impl Recorder {
                 round.current_chains.push(chain);
             }
         }
-        self.write_increment(round.block_count > 0, now_ms)?;
+        self.write_increment(round.block_count > 0)?;
         Ok(round)
     }
 
@@ -415,10 +415,10 @@ impl Recorder {
     }
 
     /// Writes the new blocks, if the increment `is_required` or a restore point advances.
-    fn write_increment(&mut self, is_required: bool, now_ms: u64) -> Result<(), BackupError> {
+    fn write_increment(&mut self, is_required: bool) -> Result<(), BackupError> {
         let genesis = self.committees.genesis().clone();
         let (mut chains, mut frames, mut has_advanced) = (BTreeMap::new(), BTreeMap::new(), false);
-        for (chain, point) in self.cut_finder.advance_cut(genesis.timing.epoch_ms, now_ms) {
+        for (chain, point) in self.cut_finder.advance_cut(genesis.timing.epoch_ms) {
             let recorded = self
                 .chains
                 .get_mut(&chain)

@@ -224,9 +224,15 @@ impl TestBackup {
         self.record_from([LedgerSource::new(&self.ledger)])
     }
 
-    /// Lets so much time pass that no cut waits for the seal of a saved payment.
+    /// Advances the clock by more than the delay of a healthy seal.
     fn skip_seal_delay(&mut self) {
         self.ledger.now_ms += 4 * self.ledger.network.genesis.timing.epoch_ms;
+    }
+
+    /// Lets an idle shard continue without a seal for so long that no cut waits for that of a saved payment.
+    fn stall_root(&mut self) {
+        self.skip_seal_delay();
+        self.ledger.save_transactions(ShardId(1), &[]).unwrap();
     }
 
     fn open_backup(&self) -> Backup {
@@ -345,7 +351,7 @@ fn a_restore_point_cites_no_certificate_of_a_missing_block() {
         .ledger
         .build_block(ZONE, |builder| builder.add_shard_report(&report));
     test.ledger.finalize_block(executed.unwrap());
-    test.skip_seal_delay();
+    test.stall_root();
     for (shard_height, expected_zone_height) in [(2, 1), (3, 2)] {
         let mut source = LedgerSource::new(&test.ledger);
         source.tip_heights.insert(SHARD, shard_height);
@@ -455,7 +461,7 @@ fn continues_before_the_blocks_that_a_record_has_abandoned() {
     test.record_ledger();
     let base = test.ledger.clone();
     (0..5).for_each(|_| test.save_payment());
-    test.skip_seal_delay();
+    test.stall_root();
     test.record_ledger();
     test.update_snapshot();
 
@@ -510,17 +516,12 @@ fn a_restore_point_has_no_batch_whose_seal_the_backup_lacks() {
     // While the root is down, saved payments still reach the restore point.
     test.save_payment();
     assert_eq!(get_height(test.record_ledger()), sealed_height + 2);
-    test.skip_seal_delay();
+    test.stall_root();
     assert_eq!(get_height(test.record_ledger()), sealed_height + 3);
 }
 
-/// The recorder measures the seal's delay by its own clock, so it cannot tell a late seal from a lost one.
-///
-/// Trigger: Every disk is lost while the backup has a payment's block without its seal, and `backup` runs 3 epochs
-/// or more after that block: a `--follow` keeps running after the loss, a `--from` adds that block, or the seal was late.
-/// Effect: The restore refunds that settled payment, whose block `backup verify` lists as unsealed
+/// Time that passes without a block is no evidence that the root has not sealed the batch.
 #[test]
-#[should_panic(expected = "the restore point has a settled payment without its seal")]
 fn a_restore_point_has_no_batch_whose_late_seal_the_backup_lacks() {
     let mut test = TestBackup::new();
     test.save_payment();
@@ -532,6 +533,75 @@ fn a_restore_point_has_no_batch_whose_late_seal_the_backup_lacks() {
     assert!(decision.accept_mask.accepts(ShardId(1)));
     assert!(
         manifest.chains[&SHARD].restore_point.height < decision.batch.height,
+        "the restore point has a settled payment without its seal"
+    );
+}
+
+/// A survivor has later blocks of one shard or zone, and the root's are lost.
+#[test]
+fn later_blocks_of_a_survivor_do_not_admit_a_batch_whose_seal_is_lost() {
+    for survivor in [SHARD, ChainId::Shard(ShardId(1)), ZONE] {
+        let mut test = TestBackup::new();
+        test.save_payment();
+        let mut source = LedgerSource::new(&test.ledger);
+        let batch_height = source.tip_heights[&SHARD];
+        (0..5).for_each(|_| test.ledger.advance_epoch(&[]));
+        source.ledger = test.ledger.clone();
+        let height = test.ledger.chains[&survivor].state.header.height;
+        source.tip_heights.insert(survivor, height);
+        let manifest = test.record_from([source]);
+        assert_eq!(manifest.chains[&survivor].tip.height, height);
+        let restored_height = manifest.chains[&SHARD].restore_point.height;
+        assert_eq!(restored_height, batch_height - 1, "survivor={survivor}");
+    }
+}
+
+/// The root was down for 4 epochs, and a later block shows that it has returned.
+#[test]
+fn a_restore_point_takes_no_overdue_batch_if_a_block_cites_a_lost_seal() {
+    let mut test = TestBackup::new();
+    test.save_payment();
+    let batch_height = test.ledger.chains[&SHARD].state.header.height;
+    test.stall_root();
+    test.ledger.advance_epoch(&[]);
+    let mut source = LedgerSource::new(&test.ledger);
+    *source.tip_heights.get_mut(&ChainId::Root).unwrap() -= 1;
+    let manifest = test.record_from([source]);
+    assert_eq!(
+        manifest.chains[&SHARD].restore_point.height,
+        batch_height - 1
+    );
+}
+
+/// While a zone is down, the root's blocks show that the batch is undecided.
+#[test]
+fn a_restore_point_takes_a_batch_that_later_seals_omit() {
+    let mut test = TestBackup::new();
+    test.save_payment();
+    let batch_height = test.ledger.chains[&SHARD].state.header.height;
+    (0..5).for_each(|_| test.ledger.advance_epoch(&[ZONE, SHARD]));
+    let restored_height = test.record_ledger().chains[&SHARD].restore_point.height;
+    assert!(restored_height >= batch_height, "height={restored_height}");
+}
+
+/// A root that returns can accept a batch for `refund_timeout`, which is longer than a restore point may wait.
+///
+/// Trigger: The root or a zone returns after an outage of over 3 epochs, and every disk is lost before the backup has
+/// the next seal.
+/// Effect: The restore refunds the payments that this seal has settled, whose blocks `backup verify` lists as unsealed
+#[test]
+#[should_panic(expected = "the restore point has a settled payment without its seal")]
+fn a_restore_point_has_no_batch_that_settles_after_an_outage() {
+    let mut test = TestBackup::new();
+    test.save_payment();
+    test.stall_root();
+    let manifest = test.record_ledger();
+    test.ledger.advance_epoch(&[]);
+    let seal = test.ledger.chains[&ChainId::Root].blocks.last().unwrap();
+    let decision = &seal.body.root_contents().unwrap().decisions[0];
+    assert!(
+        !decision.accept_mask.accepts(ShardId(1))
+            || manifest.chains[&SHARD].restore_point.height < decision.batch.height,
         "the restore point has a settled payment without its seal"
     );
 }

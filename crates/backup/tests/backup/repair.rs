@@ -57,7 +57,7 @@ fn an_increment_that_no_source_supplies_stays_damaged() {
     }
 }
 
-/// Increment 1 has the tips of the root and the zone, and increments 2 and 3 have only blocks of the shard.
+/// Increment 1 has the tips of the root and the zone, and increments 2 and 3 have only blocks of the shards.
 /// Also returns the ledger of increment 0.
 fn create_backup_with_stalled_root() -> (TestBackup, TestLedger) {
     let mut test = TestBackup::new();
@@ -67,7 +67,7 @@ fn create_backup_with_stalled_root() -> (TestBackup, TestLedger) {
     test.record_ledger();
     for _ in 0..2 {
         test.save_payment();
-        test.skip_seal_delay();
+        test.stall_root();
         test.record_ledger();
     }
     (test, base)
