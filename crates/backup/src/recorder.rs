@@ -391,21 +391,19 @@ impl Recorder {
         }
     }
 
-    /// After a restart, the tracker knows a stored change only once a new certificate has named it.
+    /// Returns the changes that certificates have named. Any other one can still be withdrawn. After a restart,
+    /// the tracker has a stored change in effect only once a new certificate has named it.
     fn list_key_changes(&self) -> Vec<KeyChange> {
-        let known =
-            Vec::from_iter((self.committees.list_changes().into_iter()).map(|known| known.change));
         let stored = (self.manifest()).map_or(&[][..], |manifest| &manifest.key_changes);
         let select_longer = |&chain: &ChainId| {
-            let [stored, known] = [stored, &known].map(|changes| {
-                Vec::from_iter(
-                    changes
-                        .iter()
-                        .filter(|change| change.chain == chain)
-                        .cloned(),
-                )
-            });
-            std::cmp::max_by_key(stored, known, Vec::len)
+            let stored = stored.iter().filter(|change| change.chain == chain);
+            let fixed = (self.committees.get_fixed_change(chain))
+                .and_then(|id| self.committees.list_changes_up_to(chain, 0, id).ok());
+            std::cmp::max_by_key(
+                stored.cloned().collect(),
+                fixed.unwrap_or_default(),
+                Vec::len,
+            )
         };
         self.chains.keys().flat_map(select_longer).collect()
     }

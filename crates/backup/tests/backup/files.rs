@@ -126,13 +126,8 @@ fn the_network_file_gets_each_key_change_with_the_endpoint_of_its_seat() {
     assert!(matches!(result, Err(BackupError::MissingKeyChange { .. })));
 }
 
-/// The recorder stores each key change of its network file, in effect or not, and never shortens the stored list.
-///
-/// Trigger: `backup` runs with a network file that has a key change, which is withdrawn before any node starts with it.
-/// Effect: The backup's `network.toml` keeps the change, so `restore` with that file refuses the seat's real key, and
-/// `backup verify` rejects the nodes' network file
+/// The first recorder's network file has a key change with which no node ever starts.
 #[test]
-#[should_panic(expected = "the backup's network file has a withdrawn key change")]
 fn the_network_file_drops_a_withdrawn_key_change() {
     let mut test = TestBackup::new();
     let mut changed_network = test.ledger.network.clone();
