@@ -163,10 +163,8 @@ fn seeds_that_have_failed_keep_every_promise() {
     }
 }
 
-/// Trigger: A shard loses 4 logs after damage to its histories, and a power loss interrupts its recovery.
-/// Effect: Its nodes lack the record's base block, and the chain does not resume.
+/// A power loss leaves the record's block on only 2 nodes, which the other signers must fetch it from.
 #[test]
-#[should_panic(expected = "lacks the block at height=19")]
 fn a_shard_resumes_after_an_interrupted_recovery() {
     let result = SETUP.simulate_seed(6181, &OPTIONS);
     assert_eq!(result.violations, Vec::<String>::new());

@@ -85,6 +85,19 @@ impl<E: Runtime> Recovery<E> {
         }
     }
 
+    /// Executes the next blocks of any peer that is ahead. [`Self::catch_up`] leaves the newest blocks to
+    /// consensus unless 4 peers have them, and a node that needs them to vote cannot wait for that.
+    pub(super) async fn replay_newest_blocks(&self) -> Result<(), NodeError> {
+        let (chain, mut heights) = (&self.replica.chain, self.list_source_heights());
+        let height = chain.head().height();
+        heights.retain(|(_, peer_height)| *peer_height > height);
+        if chain.has_state() && !heights.is_empty() {
+            let sources = heights.iter().map(|(peer, _)| *peer).collect();
+            self.replay_blocks(sources, height + 1).await?;
+        }
+        Ok(())
+    }
+
     /// Whether the log has a block that the state could execute next.
     fn has_logged_child(&self) -> bool {
         let (chain, head) = (&self.replica.chain, self.replica.chain.head());
