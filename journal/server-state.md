@@ -10,7 +10,9 @@ webhooks. The options below were compared by reasoning; only the chosen ones wer
 | Keep them in the wallet's database | Rejected. A backup lacks the later ones, and a mnemonic all |
 | A new file allows nothing for 24 hours | Rejected. Every first installation would need approvals for a day |
 | A new file counts all outgoing payments of 24 hours | Rejected. Yesterday's payroll on the command line would have the same effect |
-| As before, except the ids that this directory has paid without a guard | Chosen. It errs only towards an approval, and only after a restore or beside another copy |
+| As before, except the ids that this directory has paid without a guard | Failed. A restored directory can have an old file, and a command can extend a payroll of the API |
+| Each start counts the outputs that neither the file has judged nor a command of this directory has made | Chosen. It errs only towards an approval, and only after a restore or beside another copy |
+| The same before each request | Rejected. It would also cover a standby that runs all the time, but the limit would then bind every copy |
 
 A charge could also be stored early and released after a refusal. That needs a count of the concurrent repetitions, and a kill would leave the
 charge. Charging within the write that stores a transaction needs neither, and the same call notices a rejection.

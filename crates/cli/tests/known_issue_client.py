@@ -39,6 +39,20 @@ def check_limit_survives_appended_payroll(payee):
     assert_limit_is_used("backup", other)
 
 
+def check_restart_adds_no_charge(payee):
+    approver = create_token("shardnote", "firm", "approver", "approve")
+    run_wallet("firm", "backup --to copy")
+    run_wallet("copy", f"send --to {payee} --amount 10 --id copy --allow-delay")
+    with serve_wallet("shardnote", "firm", "--approval-above", "50") as firm:
+        assert firm.pay("/v1/payments", "charged", {"to": payee, "amount": "20"})["status"] == "settled"
+        approval_id = firm.pay("/v1/payments", "approved", {"to": payee, "amount": "100"}, 403)["approval_id"]
+        firm.call("POST", "/v1/approvals/{id}/approve", key=approval_id, headers=approver)
+        assert firm.pay("/v1/payments", "approved", {"to": payee, "amount": "100"})["status"] == "settled"
+    with serve_wallet("shardnote", "firm", "--approval-above", "50") as firm:
+        firm.pay("/v1/payments", "excess", {"to": payee, "amount": "20.01"}, 403)
+        assert firm.pay("/v1/payments", "rest", {"to": payee, "amount": "20"})["status"] == "settled"
+
+
 def assert_limit_is_used(directory, payee):
     run_wallet(directory, "sync")
     with serve_wallet("shardnote", directory, "--approval-above", "50") as client:

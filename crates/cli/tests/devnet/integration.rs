@@ -120,12 +120,8 @@ fn refusal_hides_the_amount_of_a_sale_from_a_token_without_read() {
     );
 }
 
-/// Known issue: only a new `api.sqlite` recomputes the charges, and only once.
-///
-/// Trigger: A restored directory has already served with `--approval-above`, or has an old `api.sqlite`.
-/// Effect: The limit omits what the lost server has paid since then.
+/// The backup's own `api.sqlite` lacks what the lost server has paid since.
 #[test]
-#[should_panic(expected = "AssertionError: the API has paid 60.00 with a limit of 50.00")]
 fn limit_counts_payments_after_a_backup_that_was_served() {
     run_client(
         "known_issue_client.py",
@@ -133,12 +129,12 @@ fn limit_counts_payments_after_a_backup_that_was_served() {
     );
 }
 
-/// Known issue: the newest transaction of an id decides whether the whole id counts as a command's.
-///
-/// Trigger: A command adds a row to a payroll of the API, and `api.sqlite` is lost within 24 hours.
-/// Effect: `--approval-above` omits that payroll.
 #[test]
-#[should_panic(expected = "AssertionError: the API has paid 60.00 with a limit of 50.00")]
+fn restart_charges_no_payment_twice_and_no_approved_one() {
+    run_client("known_issue_client.py", &["check_restart_adds_no_charge"]);
+}
+
+#[test]
 fn restored_limit_counts_a_payroll_that_a_command_has_extended() {
     run_client(
         "known_issue_client.py",

@@ -62,7 +62,7 @@ pub enum PaymentEvent {
 
 /// Tells whether a call may store its next transaction. It runs within the write transaction that
 /// stores it, so it may block, and must not use the wallet.
-pub type SubmissionGuard = Arc<dyn Fn() -> bool + Send + Sync>;
+pub type SubmissionGuard = Arc<dyn Fn(&Transaction) -> bool + Send + Sync>;
 
 /// How a payment is made.
 #[derive(Clone, Default)]

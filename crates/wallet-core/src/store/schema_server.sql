@@ -5,9 +5,9 @@ CREATE TABLE feed_positions (
     request_id BLOB
 ) STRICT, WITHOUT ROWID;
 
--- The ids that this directory has recently paid without a submission guard.
+-- The commitments of the outputs that this directory has recently made without a submission guard.
 CREATE TABLE unguarded_payments (
-    id BLOB PRIMARY KEY,
+    commitment BLOB PRIMARY KEY,
     timestamp_ms INTEGER NOT NULL
 ) STRICT, WITHOUT ROWID;
 CREATE INDEX unguarded_payments_by_time ON unguarded_payments (timestamp_ms);

@@ -1,52 +1,47 @@
 //! Tells which recent payments may have passed a [`crate::SubmissionGuard`], so that a server can
 //! recompute its spending from the history.
 
-use shardnote_protocol::text::PaymentId;
+use shardnote_protocol::transaction::Transaction;
 
-use super::{HistoryQuery, Store, sql::Blob};
+use super::{Store, sql::Blob};
 use crate::{error::Result, payment::Payment, status::Direction};
 
-/// How long an id stays recorded. It exceeds the 24 hours of a server's limit.
+/// How long an output stays recorded. It exceeds the 24 hours of a server's limit.
 const RETENTION_MS: u64 = 48 * 60 * 60 * 1000;
-const PAGE_SIZE: u64 = 1000;
 
 impl Store<'_> {
-    /// Records whether the newest transaction of `id` has passed a guard.
-    pub(crate) fn record_submission(&self, id: &PaymentId, is_guarded: bool) -> Result<()> {
+    /// Records that `transaction` has passed no guard. Other transactions of its id may have passed one.
+    pub(crate) fn record_unguarded_transaction(&self, transaction: &Transaction) -> Result<()> {
         self.sql.execute_statement(
-            "DELETE FROM unguarded_payments WHERE id = ?1 OR timestamp_ms < ?2",
-            &[&Blob(id), &self.now_ms.saturating_sub(RETENTION_MS)],
+            "DELETE FROM unguarded_payments WHERE timestamp_ms < ?1",
+            &[&self.now_ms.saturating_sub(RETENTION_MS)],
         )?;
-        if is_guarded {
-            return Ok(());
-        }
-        let sql = "INSERT INTO unguarded_payments VALUES (?1, ?2)";
-        self.sql.execute_statement(sql, &[&Blob(id), &self.now_ms])
+        let sql = "REPLACE INTO unguarded_payments VALUES (?1, ?2)";
+        (transaction.effects.outputs.iter()).try_for_each(|output| {
+            (self.sql).execute_statement(sql, &[&Blob(output.compact.commitment), &self.now_ms])
+        })
     }
 
-    /// Returns the live outgoing payments after `start_timestamp_ms`, except those that this
-    /// directory has made without a guard. It reads the whole history.
+    /// Returns the live outgoing payments with an output after `start_timestamp_ms`, except those that
+    /// this directory has made without a guard.
     pub fn list_possibly_guarded_payments(&self, start_timestamp_ms: u64) -> Result<Vec<Payment>> {
-        let mut query = HistoryQuery {
-            max_entry_count: Some(PAGE_SIZE),
-            ..HistoryQuery::default()
-        };
-        let (sql, mut payments) = ("SELECT 1 FROM unguarded_payments WHERE id = ?1", Vec::new());
-        loop {
-            let page = self.list_history(query)?;
-            if page.is_empty() {
-                return Ok(payments);
-            }
-            for (sequence, payment, _) in page {
-                query.after_sequence = sequence;
-                if payment.direction == Direction::Outgoing
-                    && payment.status.is_live()
-                    && payment.timestamp_ms > start_timestamp_ms
-                    && !self.sql.has_row(sql, &[&Blob(&payment.id)])?
-                {
-                    payments.push(payment);
-                }
+        let recent_payments: Vec<Payment> = self.sql.query_rows(
+            "SELECT payment FROM book_entries JOIN payments USING (sequence)
+             WHERE timestamp_ms > ?1 AND +id IS NOT NULL",
+            &[&start_timestamp_ms],
+            |row| row.get_blob(0),
+        )?;
+        let sql = "SELECT 1 FROM unguarded_payments WHERE commitment = ?1";
+        let mut payments = Vec::new();
+        for payment in recent_payments {
+            if let Some((commitment, _)) = payment.output
+                && payment.direction == Direction::Outgoing
+                && payment.status.is_live()
+                && !self.sql.has_row(sql, &[&Blob(commitment)])?
+            {
+                payments.push(payment);
             }
         }
+        Ok(payments)
     }
 }

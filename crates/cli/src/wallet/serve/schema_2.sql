@@ -1,6 +1,11 @@
--- One row. A new database lacks the charges of the one that it replaces, until the history has supplied them.
-CREATE TABLE limit_state (has_all_charges INTEGER NOT NULL) STRICT;
-INSERT INTO limit_state VALUES (1);
+-- One row. The earlier release has judged the payments up to this time, without recording their outputs.
+CREATE TABLE limit_state (judged_until_ms INTEGER NOT NULL) STRICT;
+INSERT INTO limit_state VALUES (0);
+
+-- The outputs of the transactions that the limit or an approval has allowed. The history supplies the
+-- charges of all other payments.
+CREATE TABLE judged_outputs (commitment BLOB PRIMARY KEY, expires_at_ms INTEGER NOT NULL) STRICT, WITHOUT ROWID;
+CREATE INDEX judged_outputs_by_expiry ON judged_outputs (expires_at_ms);
 
 ALTER TABLE approvals ADD COLUMN is_whole_balance INTEGER NOT NULL DEFAULT 0;
 

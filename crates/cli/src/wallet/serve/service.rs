@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use shardnote_protocol::{amount::Amount, request::PaymentUri};
 use shardnote_wallet::{HistoryFeed, Wallet};
 use tokio::{
-    sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit, watch},
+    sync::{OnceCell, OwnedSemaphorePermit, Semaphore, SemaphorePermit, watch},
     time::timeout,
 };
 
@@ -26,6 +26,8 @@ pub(super) struct Service {
     pub authenticator: Arc<Authenticator>,
     /// The most that the API spends in 24 hours without an approval.
     pub approval_limit: Option<Amount>,
+    /// Set once this process has added the charges that `database` lacks.
+    pub charge_restoration: Arc<OnceCell<()>>,
     /// Changes after each poll.
     pub poll_receiver: watch::Receiver<PollStatus>,
     pub feed: HistoryFeed,
@@ -57,6 +59,7 @@ impl Service {
             database,
             authenticator,
             approval_limit,
+            charge_restoration: Arc::default(),
             poll_receiver,
             payment_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_REQUEST_COUNT)),
             request_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_REQUEST_COUNT)),

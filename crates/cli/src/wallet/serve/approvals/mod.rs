@@ -20,7 +20,7 @@ use axum::{
     http::{StatusCode, request::Parts},
 };
 use serde::{Deserialize, Serialize};
-use shardnote_protocol::{amount::Amount, text::PaymentId};
+use shardnote_protocol::{amount::Amount, text::PaymentId, transaction::Transaction};
 use shardnote_wallet::{PaymentOptions, PaymentState, WalletError};
 use utoipa::ToSchema;
 
@@ -137,7 +137,9 @@ impl Authorization {
     /// Returns `options` with a guard that judges and charges each transaction.
     pub fn guard_options(&self, options: &PaymentOptions) -> PaymentOptions {
         let state = Arc::clone(&self.0);
-        let guard = move || match state.check_spending(Stage::Execution) {
+        let guard = move |transaction: &Transaction| match state
+            .check_spending(Stage::Execution, Some(transaction))
+        {
             Ok(()) => true,
             Err(refusal) => {
                 *state.refusal.lock().expect("no holder panics") = Some(refusal);
@@ -172,13 +174,18 @@ impl Authorization {
 
     async fn run_check(&self, stage: Stage) -> Result<(), HttpError> {
         let state = Arc::clone(&self.0);
-        let check = tokio::task::spawn_blocking(move || state.check_spending(stage));
+        let check = tokio::task::spawn_blocking(move || state.check_spending(stage, None));
         check.await.expect("no check panics")
     }
 }
 
 impl AuthorizationState {
-    fn check_spending(&self, stage: Stage) -> Result<(), HttpError> {
+    /// `spending_transaction` is the one that the wallet is about to store, if any.
+    fn check_spending(
+        &self,
+        stage: Stage,
+        spending_transaction: Option<&Transaction>,
+    ) -> Result<(), HttpError> {
         let verdict = self.database.run_blocking_transaction(|transaction| {
             self.caller.check_not_revoked(transaction)?;
             let Some((terms, limit)) = &self.terms else {
@@ -186,6 +193,9 @@ impl AuthorizationState {
             };
             let (caller, now_ms) = (&self.caller, get_time_ms());
             let verdict = store::judge_spending(transaction, terms, caller, *limit, stage, now_ms)?;
+            if let (Verdict::Allowed, Some(allowed)) = (&verdict, spending_transaction) {
+                lost_charges::record_judged_outputs(transaction, allowed, now_ms)?;
+            }
             Ok(Some((verdict, *limit)))
         });
         let Some((verdict, limit)) = verdict? else {

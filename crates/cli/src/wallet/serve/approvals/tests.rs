@@ -269,7 +269,7 @@ fn database_of_version_1_opens_whole() {
         .webhooks
         .remove(0);
     assert_eq!((webhook.name.as_str(), webhook.pending_count), ("shop", 1));
-    let sql = "SELECT secret, body, start_cursor > 0, has_all_charges FROM webhooks, messages, limit_state";
+    let sql = "SELECT secret, body, start_cursor > 0, judged_until_ms > 0 FROM webhooks, messages, limit_state";
     let (secret, body, has_cursor, has_all_charges): ([u8; 32], String, bool, bool) =
         (connection.query_row(sql, [], |row| row.try_into())).unwrap();
     assert_eq!(
