@@ -1,4 +1,4 @@
-"""Runs the check that the argument names. Each fails with its own message while its known issue of `wallet serve` is open."""
+"""Runs the check that the argument names. Each probes the limit of `wallet serve`, or what a token without `read` learns."""
 
 import pathlib
 import sys
@@ -16,6 +16,10 @@ def check_dry_run_hides_wages(payee):
         for amounts in [range(1, 6), range(6, 11)]:
             body = {"payments": [{"to": payee, "amount": str(amount)} for amount in amounts], "dry_run": True}
             error_codes.append(send_request(firm, clerk, "/v1/payrolls", "wages", body).get("error_code"))
+        for amounts, error_code in [(["7", "1"], None), (["1", "7"], "paid_wage_missing")]:
+            body = {"payments": [{"to": payee, "amount": amount} for amount in amounts], "total": "8"}
+            assert send_request(firm, clerk, "/v1/payrolls", "wages", body | {"dry_run": True}).get("error_code") == error_code
+            assert firm.pay("/v1/payrolls", "wages", body | {"dry_run": True})["due_total"] == "1.00"
     assert error_codes[0] == error_codes[1], f"a dry run shows which range holds the wage: {error_codes}"
 
 
@@ -71,6 +75,10 @@ def check_refusal_hides_sale_amount(_payee):
         firm.receipt = receipt
         error_codes = [send_request(firm, clerk, REFUNDS_PATH, "whole", {"to": invoice})["error_code"] for invoice in invoices]
     assert error_codes[0] == error_codes[1], f"a refusal confirms the sale's amount: {error_codes}"
+    with serve_wallet("shardnote", "firm") as firm:
+        firm.receipt = receipt
+        wrong, exact = (send_request(firm, clerk, REFUNDS_PATH, "whole", {"to": invoice}) for invoice in invoices)
+    assert (wrong["error_code"], exact["status"]) == ("amount_mismatch", "settled"), (wrong, exact)
 
 
 if __name__ == "__main__":

@@ -97,22 +97,14 @@ fn webhook_announces_each_sale_once_across_restores() {
     run_client("webhook_client.py", &[]);
 }
 
-/// Known issue: a payroll's dry run is planned against the paid wages, and the limit does not apply to it.
-///
-/// Trigger: A `spend` token without `read` knows a paid payroll's id, addresses and memos.
-/// Effect: Dry runs with many amounts for each address reveal the wages by bisection.
+/// A dry run is planned against the paid wages, and the limit does not apply to it.
 #[test]
-#[should_panic(expected = "AssertionError: a dry run shows which range holds the wage")]
 fn dry_run_hides_paid_wages_from_a_token_without_read() {
     run_client("known_issue_client.py", &["check_dry_run_hides_wages"]);
 }
 
-/// Known issue: a refund compares its invoice with the sale before the limit applies.
-///
-/// Trigger: A `spend` token without `read` refunds a whole sale to an invoice of a guessed amount.
-/// Effect: The refusal shows whether the guess is exact, even above `--approval-above`.
+/// The token refunds a whole sale to an invoice of a guessed amount.
 #[test]
-#[should_panic(expected = "AssertionError: a refusal confirms the sale's amount")]
 fn refusal_hides_the_amount_of_a_sale_from_a_token_without_read() {
     run_client(
         "known_issue_client.py",

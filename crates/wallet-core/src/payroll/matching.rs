@@ -1,5 +1,7 @@
 //! Decides which wages are due. A wage is exactly its address, amount and memo.
 
+use std::collections::HashSet;
+
 use shardnote_protocol::{builder::PlannedOutput, digest::Digest, text::PaymentId};
 
 use crate::{
@@ -20,6 +22,8 @@ pub(super) struct PayrollFile {
     pub employees: Vec<Employee>,
     /// See [`super::NamedWages::has_unread_names`].
     pub has_unread_names: bool,
+    /// See [`crate::PaymentOptions::hides_earlier_wages`].
+    pub hides_earlier_wages: bool,
     pub digests: FileDigests,
     /// The sum of the wages, in minor units.
     pub total: u64,
@@ -63,6 +67,20 @@ pub(super) fn check_paid_wages<'a>(
     })
 }
 
+/// Returns the indexes of the `rows` that an earlier file had, and that follow a new row with their address.
+pub(super) fn list_displaced_rows(rows: &[Row], is_new: impl Fn(usize) -> bool) -> Vec<usize> {
+    let mut new_addresses = HashSet::new();
+    let is_displaced = |&index: &usize| {
+        let address = &rows[index].1.address;
+        if is_new(index) {
+            new_addresses.insert(address);
+            return false;
+        }
+        new_addresses.contains(address)
+    };
+    (0..rows.len()).filter(is_displaced).collect()
+}
+
 impl Matching {
     pub fn new(store: &Store, file: &PayrollFile) -> Result<Self> {
         let history = store.read_payroll_history(&file.id)?;
@@ -72,6 +90,15 @@ impl Matching {
             attempts,
             unmatched,
         })
+    }
+
+    /// Refuses a file that lacks a paid wage, and in the same way one that has it only after a new row with its
+    /// address. No check that depends on the due rows may precede this, if the caller must not learn the wages.
+    pub fn check_guessed_wages(&self, file: &PayrollFile) -> Result<()> {
+        let displaced = list_displaced_rows(&file.rows, |index| self.attempts[index].is_none());
+        let mut wages = self.unmatched.clone();
+        wages.extend((displaced.into_iter()).filter_map(|index| self.attempts[index].clone()));
+        check_paid_wages(&file.id, &wages, std::iter::empty())
     }
 
     /// Stores the employees of `file`. Only a run replaces that of an attempted wage, so that a file

@@ -149,13 +149,10 @@ pub(crate) async fn plan_payroll(
         .try_fold(0u64, |total, (wage, _)| total.checked_add(wage.amount));
     let total = total.ok_or_else(insufficient_funds)?;
     let (rows, errors) = plan_rows(wages);
-    let file = Arc::new(build_file(
-        &payer.context.account,
-        id,
-        rows,
-        total,
-        has_unread_names,
-    ));
+    let file = Arc::new(PayrollFile {
+        hides_earlier_wages: options.hides_earlier_wages,
+        ..build_file(&payer.context.account, id, rows, total, has_unread_names)
+    });
     let (backend, checked_file) = (Arc::clone(&payer.backend), Arc::clone(&file));
     let PaymentOptions {
         allow_delay,
@@ -168,6 +165,9 @@ pub(crate) async fn plan_payroll(
         let due_rows = || matching.list_due_rows(rows).map(|(row, _)| row);
         if purpose == PayrollPurpose::Wages && !file.is_id_derived {
             check_chosen_payroll_id(store, &file, &matching, sync.is_stale)?;
+        }
+        if file.hides_earlier_wages && !matching.history.is_single_payment() {
+            matching.check_guessed_wages(&file)?;
         }
         check_due_rows(store, id, due_rows(), errors)?;
         store.check_wages_not_inherited(id, due_rows())?;
@@ -292,6 +292,7 @@ fn build_file(
         rows,
         employees,
         has_unread_names,
+        hides_earlier_wages: false,
         total,
     }
 }

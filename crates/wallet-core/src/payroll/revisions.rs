@@ -1,10 +1,10 @@
 //! Rules LOCK-6 and LOCK-12: decides whether a file continues its payroll, revises it, or is refused.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use shardnote_protocol::digest::Digest;
 
-use super::matching::{Matching, PayrollFile, check_paid_wages};
+use super::matching::{Matching, PayrollFile, check_paid_wages, list_displaced_rows};
 use crate::{
     error::{FileDifference, Result, WalletError},
     order_tag::find_lock_id,
@@ -58,7 +58,11 @@ pub(super) fn select_revision(
     let difference = compare_file(file, matching, known_wages.as_deref());
     // Rule LOCK-12: another copy has only the count of an earlier release to check the file against.
     let is_verified = known_wages.is_some() || matches!(history.version, PayrollVersion::Legacy(_));
-    if is_verified && difference.missing_wage_count == 0 && history.amendment_height.is_none() {
+    let new_line_numbers = HashSet::<_>::from_iter(&difference.new_line_numbers);
+    let is_new = |index: usize| new_line_numbers.contains(&file.rows[index].0);
+    let has_all_wages = difference.missing_wage_count == 0
+        && (!file.hides_earlier_wages || list_displaced_rows(&file.rows, is_new).is_empty());
+    if is_verified && has_all_wages && history.amendment_height.is_none() {
         return Ok(Some(build_revision(number + 1, RevisionKind::Append)));
     }
     Err(WalletError::PayrollChanged {

@@ -87,6 +87,9 @@ pub struct PaymentOptions {
     pub submission_guard: Option<SubmissionGuard>,
     /// A refund is compared with the amount of its sale only when it is paid, not when it is prepared.
     pub defers_refund_check: bool,
+    /// A payroll's earlier wages must precede its new rows with the same address, so that the result of a
+    /// plan confirms one guess of each wage at most.
+    pub hides_earlier_wages: bool,
 }
 
 impl PaymentOptions {

@@ -79,6 +79,7 @@ async fn create_payroll(
     let options = PaymentOptions {
         repay_refunded: body.repay_refunded,
         amends_revision: body.amends_revision,
+        hides_earlier_wages: !spender.caller.can_read(),
         ..query.build_options()
     };
     if wallet.is_till() {

@@ -123,12 +123,17 @@ async fn create_refund(
         defers_refund_check: !spender.caller.can_read(),
         ..query.build_options()
     };
+    let sale = parse_receipt(&receipt)?;
+    let payee = (body.to.map(|to| service.parse_payee(&to, "to"))).transpose()?;
+    // An invoice's amount is such a guess too, so it stands for that of the sale until the limit is checked.
+    let guessed_amount = (payee.as_ref().and_then(|payee| payee.amount).map(Amount))
+        .filter(|_| options.defers_refund_check && body.amount.is_none());
     let terms = RefundTerms {
-        sale: parse_receipt(&receipt)?,
-        amount: body.amount,
+        sale: sale.clone(),
+        amount: body.amount.or(guessed_amount),
         key: Some(key),
         confirmed_equal_count: 0,
-        payee: (body.to.map(|to| service.parse_payee(&to, "to"))).transpose()?,
+        payee,
         memo: parse_memo(body.memo, "memo")?,
     };
     let has_payee = terms.payee.is_some();
@@ -149,6 +154,11 @@ async fn create_refund(
     };
     let authorization =
         authorize_transfer(wallet, &spender, request, payee, false, &options).await?;
+    if let Some(amount) = guessed_amount
+        && amount != wallet.sales().get_sale(sale).await?.amount
+    {
+        return Err(WalletError::AmountMismatch.into());
+    }
     let outcome = (wallet.pay(request, &authorization.guard_options(&options))).await;
     let result = prepared.read_result(wallet, authorization.convert_result(outcome)?);
     let supplied_key = body.amount.map(|_| "amount");
