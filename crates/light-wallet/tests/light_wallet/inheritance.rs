@@ -472,12 +472,8 @@ async fn move_hands_over_the_id_of_a_payment_that_wins_its_only_note() {
     );
 }
 
-/// Only a transaction tells the old wallet's copies of a move, so `move` fails without a fee.
-///
-/// Trigger: A `move` fails because the old wallet has no money beyond a fee, and both wallets are then used.
-/// Effect: They are independent, so each pays the same id.
+/// The move fails, because only a transaction tells the other copies. Its own directory knows of it.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "both wallets have paid the id")]
 async fn wallets_of_a_move_without_a_fee_pay_an_id_once() {
     let world = World::start().await;
     let (old, new) = (
@@ -493,6 +489,30 @@ async fn wallets_of_a_move_without_a_fee_pay_an_id_once() {
     assert_eq!(try_payment(&new, "rent", &member).await, "settled");
     world.pay_request(&request, 100).await;
     let result = try_payment(&old, "rent", &member).await;
+    assert_ne!(result, "settled", "both wallets have paid the id");
+    assert_eq!(result, "wallet_moved");
+    assert!(continue_move(&old, &new).await.moved.0 > 90);
+}
+
+/// Only a transaction tells the old wallet's copies of a move, so `move` fails without a fee.
+///
+/// Trigger: A `move` fails because the old wallet has no money beyond a fee, and another copy of it then spends new income.
+/// Effect: That copy and the new wallet are independent, so each pays the same id.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "both wallets have paid the id")]
+async fn other_copy_of_a_move_without_a_fee_pays_no_id_of_the_successor() {
+    let world = World::start().await;
+    let (old, new) = (
+        world.create_wallet().await,
+        world.create_funded_wallet(100).await,
+    );
+    let request = old.issue_request(RequestKind::Standing).await;
+    let member = world.create_payee(HOME_SHARD);
+    start_move(&old, &new).await;
+    continue_move(&old, &new).await;
+    assert_eq!(try_payment(&new, "rent", &member).await, "settled");
+    world.pay_request(&request, 100).await;
+    let result = try_payment(&restore_device(&old).await, "rent", &member).await;
     assert_ne!(result, "settled", "both wallets have paid the id");
 }
 

@@ -190,9 +190,14 @@ impl Moves<'_> {
             forward::forward_money(self.0, successor_payer, &target, options).await
         };
         let result = forwarding.await;
-        let deactivation = payer
-            .context
-            .write_store(|store| store.deactivate_unused_successor());
+        let is_forwarded = result.is_ok();
+        let deactivation = payer.context.write_store(move |store| {
+            store.deactivate_unused_successor()?;
+            if is_forwarded {
+                store.record_missing_fee()?;
+            }
+            Ok(())
+        });
         result.and(deactivation.await)?;
         let is_inherited = forward::complete_inheritance(payer, successor_payer).await?;
         forward::save_inherited_ids(successor_payer, options).await?;

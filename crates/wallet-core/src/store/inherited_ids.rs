@@ -307,13 +307,13 @@ impl Store<'_> {
                 if self.read_payroll_state(id, false)?.is_some() => {}
             result => result?,
         }
-        self.check_not_moved()
+        self.check_no_successor_pays()
     }
 
     /// Like [`Self::check_chosen_id`], for a payroll, which may continue that of a predecessor.
     pub(crate) fn check_payroll_ownership(&self, id: &PaymentId) -> Result<()> {
         self.check_not_inherited(compute_id_digest(id))?;
-        self.check_not_moved()?;
+        self.check_no_successor_pays()?;
         self.check_inheritance_complete()
     }
 

@@ -14,5 +14,8 @@ DELETE FROM predecessors WHERE NOT is_inherited;
 -- The newest block that the directory knew when its move started.
 ALTER TABLE successor ADD COLUMN start_height INTEGER;
 
+-- 1 once a move has lacked only the money for its fee. The successor has the ids, and may pay new ones (rule MOVE-3).
+ALTER TABLE successor ADD COLUMN awaits_fee INTEGER NOT NULL DEFAULT 0;
+
 -- The ids that this directory had pending at that start, or has paid since.
 CREATE TABLE local_payments (id BLOB PRIMARY KEY) STRICT, WITHOUT ROWID;

@@ -68,7 +68,7 @@ impl Store<'_> {
     }
 
     pub(crate) fn write_successor(&self, successor: &Successor) -> Result<()> {
-        let sql = "REPLACE INTO successor VALUES (0, ?1, 1, NULL)";
+        let sql = "REPLACE INTO successor VALUES (0, ?1, 1, NULL, 0)";
         self.sql.execute_statement(sql, &[&Blob(successor)])?;
         self.record_move_start()
     }
@@ -121,6 +121,14 @@ impl Store<'_> {
         )
     }
 
+    /// Records that a move has ended without an error, if it has had no money for a transaction.
+    pub(crate) fn record_missing_fee(&self) -> Result<()> {
+        (self.sql).execute_statement(
+            "UPDATE successor SET awaits_fee = 1 WHERE NOT is_active",
+            &[],
+        )
+    }
+
     fn read_active_successor(&self) -> Result<Option<Successor>> {
         let sql = "SELECT successor FROM successor WHERE is_active";
         self.sql.query_first_row(sql, &[], |row| row.get_blob(0))
@@ -149,6 +157,17 @@ impl Store<'_> {
     /// Rule MOVE-3: fails if any copy has moved the wallet.
     pub(crate) fn check_not_moved(&self) -> Result<()> {
         (self.read_move_state()?).map_or(Ok(()), |state| Err(WalletError::WalletMoved { state }))
+    }
+
+    /// Like [`Self::check_not_moved`], and also fails while this directory's move awaits its fee. The
+    /// directory then still issues requests, with which it can get that money.
+    pub(super) fn check_no_successor_pays(&self) -> Result<()> {
+        self.check_not_moved()?;
+        let sql = "SELECT successor FROM successor WHERE awaits_fee";
+        let successor = (self.sql).query_first_row(sql, &[], |row| row.get_blob(0))?;
+        successor.map_or(Ok(()), |Successor { state, .. }| {
+            Err(WalletError::WalletMoved { state })
+        })
     }
 
     /// Rule MOVE-2: refuses a derived `target` after a move to another mnemonic, because a thief may
