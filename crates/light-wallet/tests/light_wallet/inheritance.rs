@@ -606,11 +606,7 @@ async fn successor_refuses_a_payroll_whose_wage_may_be_replaced() {
 
 /// Release 0.4.0 skips the records of undecided ids, and no later sync reads those blocks again. The test
 /// deletes their rows to get the state of such a device.
-///
-/// Trigger: A wallet moves with a payment in transit, and a device of the new wallet syncs with release 0.4.0 before its upgrade.
-/// Effect: That device pays the id again. A restore on this release refuses it.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the device has paid the id again")]
 async fn device_that_an_earlier_release_has_synced_refuses_an_id_in_transit() {
     let world = World::start().await;
     let old = world.create_funded_wallet_of(WalletKind::Scan, 100).await;

@@ -229,7 +229,7 @@ impl Store<'_> {
         self.sql.query_total(
             "SELECT (SELECT COUNT(*) FROM inherited_ids WHERE NOT is_saved)
                   + (SELECT COUNT(*) FROM inherited_order_keys WHERE NOT is_saved)
-                  + (SELECT COUNT(*) FROM undecided_ids WHERE is_undecided != is_saved_as_undecided)
+                  + (SELECT COUNT(*) FROM undecided_ids WHERE is_undecided IS NOT is_saved_as_undecided)
                   + (SELECT COUNT(*) FROM predecessors WHERE NOT is_saved)",
         )
     }

@@ -1,10 +1,10 @@
 -- The digests of the payments that the predecessor `tag` had in transit (rule MOVE-4). `is_undecided`
--- is 0 once it has learned their outcome, and `is_saved_as_undecided` is what the ledger says.
+-- is 0 once it has learned their outcome, and `is_saved_as_undecided` is what the ledger says, if anything.
 CREATE TABLE undecided_ids (
     digest BLOB NOT NULL,
     tag BLOB NOT NULL,
     is_undecided INTEGER NOT NULL,
-    is_saved_as_undecided INTEGER NOT NULL,
+    is_saved_as_undecided INTEGER,
     PRIMARY KEY (digest, tag)
 ) STRICT, WITHOUT ROWID;
 

@@ -2,8 +2,13 @@
 //!
 //! The successor refuses them like paid ones, until a later move of that predecessor releases them. A
 //! payment that has arrived is an ordinary inherited digest by then.
+//!
+//! Each such digest also has a *marker* among the ordinary ones. A directory that has synced with release
+//! 0.4.0 has skipped the records of this module, and refuses the id until it reads a release.
 
 use std::collections::BTreeSet;
+
+use shardnote_protocol::digest::Digest;
 
 use super::{Store, inherited_ids::IdDigest, predecessors::PredecessorTag, sql::Blob};
 use crate::error::Result;
@@ -18,12 +23,17 @@ pub(super) struct UndecidedId {
     digest: IdDigest,
 }
 
+fn compute_marker(digest: IdDigest) -> IdDigest {
+    let marker = Digest::from_value("shardnote 5 undecided id", &digest);
+    *marker.0.first_chunk().expect("a digest has 32 bytes")
+}
+
 impl Store<'_> {
     /// Returns the rows by predecessor and state.
     pub(super) fn list_undecided_ids(&self, is_unsaved_only: bool) -> Result<Vec<UndecidedId>> {
         self.sql.query_rows(
             "SELECT tag, is_undecided, digest FROM undecided_ids
-             WHERE NOT ?1 OR is_undecided != is_saved_as_undecided ORDER BY tag, is_undecided",
+             WHERE NOT ?1 OR is_undecided IS NOT is_saved_as_undecided ORDER BY tag, is_undecided",
             &[&u8::from(is_unsaved_only)],
             |row| {
                 Ok(UndecidedId {
@@ -36,8 +46,12 @@ impl Store<'_> {
     }
 
     pub(super) fn is_undecided(&self, digest: IdDigest) -> Result<bool> {
-        let sql = "SELECT 1 FROM undecided_ids WHERE digest = ?1 AND is_undecided";
-        self.sql.has_row(sql, &[&Blob(digest)])
+        self.sql.has_row(
+            "SELECT 1 WHERE COALESCE(
+                 (SELECT MAX(is_undecided) FROM undecided_ids WHERE digest = ?1),
+                 EXISTS (SELECT 1 FROM inherited_ids WHERE digest = ?2))",
+            &[&Blob(digest), &Blob(compute_marker(digest))],
+        )
     }
 
     /// Records that the predecessor `tag` has `digests` in transit.
@@ -46,10 +60,13 @@ impl Store<'_> {
         tag: PredecessorTag,
         digests: &BTreeSet<IdDigest>,
     ) -> Result<()> {
-        let sql = "INSERT INTO undecided_ids VALUES (?1, ?2, 1, 0) ON CONFLICT DO UPDATE SET is_undecided = 1";
-        (digests.iter()).try_for_each(|digest| {
-            self.sql
-                .execute_statement(sql, &[&Blob(digest), &Blob(tag)])
+        digests.iter().try_for_each(|&digest| {
+            let sql = "INSERT OR IGNORE INTO inherited_ids VALUES (?1, 0)";
+            (self.sql).execute_statement(sql, &[&Blob(compute_marker(digest))])?;
+            self.sql.execute_statement(
+                "INSERT INTO undecided_ids VALUES (?1, ?2, 1, NULL) ON CONFLICT DO UPDATE SET is_undecided = 1",
+                &[&Blob(digest), &Blob(tag)],
+            )
         })
     }
 
@@ -64,7 +81,7 @@ impl Store<'_> {
     pub(super) fn inherit_undecided_ids(&self, rows: &[UndecidedId]) -> Result<()> {
         rows.iter().try_for_each(|row| {
             self.sql.execute_statement(
-                "INSERT INTO undecided_ids VALUES (?1, ?2, ?3, 0)
+                "INSERT INTO undecided_ids VALUES (?1, ?2, ?3, NULL)
                  ON CONFLICT DO UPDATE SET is_undecided = is_undecided AND ?3",
                 &[
                     &Blob(row.digest),
@@ -106,7 +123,7 @@ impl Store<'_> {
         {
             self.sql.execute_statement(
                 "INSERT INTO undecided_ids VALUES (?1, ?2, ?3, ?3) ON CONFLICT DO UPDATE SET
-                     is_undecided = IIF(is_undecided = is_saved_as_undecided, ?3, is_undecided),
+                     is_undecided = IIF(is_undecided = COALESCE(is_saved_as_undecided, 0), ?3, is_undecided),
                      is_saved_as_undecided = ?3",
                 &[&Blob(digest), &Blob(tag), &is_undecided],
             )?;
