@@ -6,7 +6,7 @@ use shardnote_wallet_core::{
 };
 
 use crate::{
-    harness::{Device, HOME_SHARD, World},
+    harness::{Device, World},
     moves::{continue_move, start_move},
 };
 
@@ -37,17 +37,14 @@ async fn plan_payroll(employer: &Device, id: &str, rows: &[(&str, &PaymentUri)])
         .unwrap()
 }
 
-/// A move passes on no names.
-///
-/// Trigger: After a move, an employee is absent from the first payroll, and returns with another address.
-/// Effect: The review lists a joiner instead of a changed address, and `--yes` pays it.
+/// Ana is absent from the first payroll after the move, and returns with another address.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "a changed address needs no approval")]
 async fn successor_notices_the_changed_address_of_an_absent_employee() {
     let (world, options) = (World::start().await, PaymentOptions::default());
     let old = world.create_funded_wallet_of(WalletKind::Scan, 100).await;
     let new = world.create_wallet_of_kind(WalletKind::Scan).await;
-    let [ana, bo, changed] = [(); 3].map(|()| world.create_payee(HOME_SHARD));
+    let member = world.create_wallet_of_kind(WalletKind::Scan).await;
+    let [ana, bo, changed] = [(); 3].map(|()| PaymentUri::from(member.generate_address()));
     let january = plan_payroll(&old, "2027-01", &[("Ana", &ana), ("Bo", &bo)]).await;
     old.run_payroll(&january, &options).await.unwrap();
     drop(january);
@@ -59,4 +56,8 @@ async fn successor_notices_the_changed_address_of_an_absent_employee() {
     let march = plan_payroll(&new, "2027-03", &[("Ana", &changed), ("Bo", &bo)]).await;
     let result = PayrollControl::default().check_unattended_run(&march, None);
     assert!(result.is_err(), "a changed address needs no approval");
+    drop(march);
+    let march = plan_payroll(&new, "2027-03", &[("Cy", &changed), ("Bo", &bo)]).await;
+    let result = PayrollControl::default().check_unattended_run(&march, None);
+    assert!(result.is_ok(), "a joiner needs an approval");
 }

@@ -27,6 +27,7 @@ use crate::{
     account::check_shard,
     error::{Result, WalletError},
     fence::PassedFence,
+    payroll::EmployeeAddresses,
     spend::{Payer, PaymentOptions},
     store::{MoveState, Store, Successor},
 };
@@ -199,6 +200,14 @@ impl Moves<'_> {
             Ok(())
         });
         result.and(deactivation.await)?;
+        let employees = payer
+            .context
+            .read_store(EmployeeAddresses::read_newest)
+            .await?;
+        (successor
+            .context()
+            .write_store(move |store| employees.write_inherited(store)))
+        .await?;
         let is_inherited = forward::complete_inheritance(payer, successor_payer).await?;
         forward::save_inherited_ids(successor_payer, options).await?;
         report::read_report(payer, successor_payer, is_inherited).await

@@ -9,6 +9,7 @@ use utoipa::ToSchema;
 use super::{
     comparison::EmployeeWage,
     earlier::{EarlierPayroll, EarlierWage},
+    inheritance::EmployeeAddresses,
     matching::{Matching, PayrollFile},
     wage_index::WageIndex,
 };
@@ -61,6 +62,7 @@ struct AddressChecker<'a> {
     unread_height: Option<u64>,
     previous_height: u64,
     is_history_inherited: bool,
+    inherited_addresses: EmployeeAddresses,
 }
 
 /// Returns the result of each of `paired.wages`, or `None` if it is not due.
@@ -112,6 +114,7 @@ pub(super) fn check_addresses<'a>(
         unread_height: find_unread_height(payrolls, index, paired.wages),
         previous_height: paired.previous_height,
         is_history_inherited,
+        inherited_addresses: EmployeeAddresses::read_inherited(store)?,
     };
     let unsent_wages = UnsentWages::read(store, file, matching)?;
     let mut checks = Vec::new();
@@ -185,7 +188,9 @@ impl<'a> AddressChecker<'a> {
                 Some(UncheckedCause::EarlierNamesUnknown)
             }
             Some(_) => None,
-            None if self.is_history_inherited && at_address.is_none() => {
+            None if self.is_history_inherited && at_address.is_none()
+                || (self.inherited_addresses).has_other_address(&wage.key, &wage.address) =>
+            {
                 Some(UncheckedCause::WalletMoved)
             }
             None if wage.key.is_unknown() => self.check_unnamed_wage(wage, previous, at_address),

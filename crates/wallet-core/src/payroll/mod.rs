@@ -10,6 +10,7 @@ mod comparison;
 mod control;
 mod deadline;
 mod earlier;
+mod inheritance;
 mod marks;
 mod matching;
 mod period;
@@ -38,3 +39,4 @@ pub(crate) use self::{
     rounds::run_barriers,
     run::run_payroll,
 };
+pub(crate) use inheritance::EmployeeAddresses;

@@ -19,3 +19,10 @@ ALTER TABLE successor ADD COLUMN awaits_fee INTEGER NOT NULL DEFAULT 0;
 
 -- The ids that this directory had pending at that start, or has paid since.
 CREATE TABLE local_payments (id BLOB PRIMARY KEY) STRICT, WITHOUT ROWID;
+
+-- The addresses of the newest wages that predecessors have paid to each folded name and number.
+CREATE TABLE inherited_employees (
+    identifier BLOB NOT NULL,
+    address BLOB NOT NULL,
+    PRIMARY KEY (identifier, address)
+) STRICT, WITHOUT ROWID;
