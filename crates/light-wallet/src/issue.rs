@@ -7,6 +7,7 @@ use shardnote_protocol::{
     text::PaymentId,
 };
 use shardnote_wallet_core::{
+    Direction,
     error::Result,
     order_tag::get_order_tag,
     orders::derive_order_diversifier,
@@ -15,7 +16,10 @@ use shardnote_wallet_core::{
 
 use crate::{
     keys::{AddressNonce, KeyId, Series},
-    state::{LightState, is_index_used, read_next_index, read_unused_index, write_next_index},
+    state::{
+        LightState, MAX_USED_DAY, is_index_used, read_next_index, read_unused_index,
+        write_next_index,
+    },
     till,
 };
 
@@ -37,7 +41,34 @@ pub(crate) fn issue_request(store: &Store, id: &PaymentId, request: &mut Payment
         _ => Series::Standing,
     };
     let nonce = get_order_tag(&diversifier);
-    assign_key(store, request, take_next_key(store, series)?, nonce)
+    let key = match (series == Series::Standing)
+        .then(|| find_paid_key(store, nonce))
+        .transpose()?
+    {
+        Some(Some(key)) => key,
+        _ => take_next_key(store, series)?,
+    };
+    assign_key(store, request, key, nonce)
+}
+
+/// Returns the key with which any device has issued the standing request of `nonce`, if that is paid.
+/// Of several, every device selects the one that was paid first.
+fn find_paid_key(store: &Store, nonce: AddressNonce) -> Result<Option<KeyId>> {
+    store.check_restored()?;
+    let series = Series::Standing;
+    let index_count = read_unused_index(store, series, MAX_USED_DAY)? + series.gap_limit();
+    let mut payments = store.list_order_payments(nonce, Direction::Incoming)?;
+    payments.sort_by_key(|payment| (payment.timestamp_ms, payment.id.clone()));
+    let mut diversifiers = Vec::from_iter(
+        payments
+            .iter()
+            .filter_map(|payment| Some(payment.address()?.diversifier)),
+    );
+    diversifiers.dedup();
+    Ok(diversifiers.into_iter().find_map(|diversifier| {
+        let mut keys = (0..index_count).map(|index| KeyId { series, index });
+        keys.find(|key| key.derive_diversifier(store.account, nonce) == diversifier)
+    }))
 }
 
 /// Returns the series of `expiry_day`, or the next one if only that has a free index. Devices look up

@@ -129,10 +129,8 @@ async fn new_wallet_connects_only_to_its_entry_gateway() {
     }
 }
 
-/// Trigger: A restored light wallet repeats `request --standing` with an id that has been paid.
-/// Effect: It prints another address, for which the employer's `confirm-payments` finds no payment.
+/// The employer's `confirm-payments` finds the payments only for their address.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the id has another request")]
 async fn restored_wallet_repeats_a_paid_standing_request() {
     let world = World::start().await;
     let phone = world.create_wallet().await;
