@@ -68,4 +68,8 @@ now reads all payrolls once, and gives each due wage one of three results: curre
 | Most wages, or all that the other payroll paid, within half the observed period | Chosen. Daily equal wages need one approval, on the second day |
 | An id that names the next month is no repetition | Added. That id is used up, so an early run pays February once, and not January twice. Only English month names and numbers are read |
 
+An unchanged file under the next month's id was once listed as a wrong answer. It is none: it is exactly the input of an ordinary month with equal
+wages, which `--yes` must pay. Only the time differs, and December's wages are often paid early. If that id was a mistake, the real run of that month
+then pays nothing, or is refused with `paid_wage_missing`. A memo that names the earlier month still needs an approval.
+
 The cost is that each review decodes every earlier wage of the wallet, also for a file of one row.

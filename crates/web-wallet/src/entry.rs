@@ -121,8 +121,10 @@ impl<'a> EntryReader<'a> {
                 None => Vec::new(),
             };
             let get_rank = |payment: &Payment| (payment.timestamp_ms, *payment.id.as_bytes());
-            let is_claim = (payer.as_ref().filter(|_| entry.memo == REDEMPTION_MEMO))
-                .map_or(Ok(false), |payer| is_claim_request(self.store, payer))?;
+            let is_claim = (payer
+                .as_ref()
+                .filter(|_| entry.memo.starts_with(REDEMPTION_MEMO)))
+            .map_or(Ok(false), |payer| is_claim_request(self.store, payer))?;
             let payer = (payer.filter(|_| !is_claim))
                 .map(|payer| PayerEntry::new(self.store, payer))
                 .transpose()?;

@@ -57,7 +57,7 @@ pub fn is_claim_request(store: &Store, payer: &Payer) -> WalletResult<bool> {
         return Ok(false);
     }
     let payments = store.list_live_payments(&payer.request.address, Direction::Incoming)?;
-    Ok(matches!(&payments[..], [payment] if payment.memo.to_string() == REDEMPTION_MEMO))
+    Ok(matches!(&payments[..], [payment] if payment.memo.to_string().starts_with(REDEMPTION_MEMO)))
 }
 
 /// Returns the requests that the member may share.

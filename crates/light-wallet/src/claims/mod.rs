@@ -27,10 +27,12 @@ use shardnote_wallet_core::{
     storage::Storage,
 };
 
+pub use shardnote_wallet_core::store::REDEMPTION_MEMO;
+
 pub use self::{
     code::{ClaimCode, ClaimSetId},
     funding::{ApprovedFunding, FundingPlan, FundingSummary},
-    redemption::{REDEMPTION_MEMO, Reclamation, Redemption},
+    redemption::{Reclamation, Redemption},
     report::{ClaimEntry, ClaimReport, ClaimStatus, ClaimTotal},
     rows::{CheckedRows, ClaimRow, check_rows},
 };

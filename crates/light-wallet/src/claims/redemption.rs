@@ -14,15 +14,13 @@ use shardnote_wallet_core::{
     error::{Result, WalletError},
     payment::Payment,
     plan::plan_payment_output,
-    store::Store,
+    store::{Store, format_redemption_memo},
 };
 use utoipa::ToSchema;
 
 use super::{ClaimCode, ClaimEntry, ClaimSetId, ClaimStatus, Claims};
 use crate::{LightBackend, ReadMethod, check_operator_count, initialize_store};
 
-/// The memo of the payment that empties a code.
-pub const REDEMPTION_MEMO: &str = "Claim code";
 /// A round waits for another device's attempt, or loses to one.
 const MAX_ROUND_COUNT: usize = 8;
 /// A reclamation mostly waits for the network, so each core has this many.
@@ -215,8 +213,10 @@ impl Claims<'_> {
                 }
                 CodeState::Open(amount) => amount,
             };
-            let memo = REDEMPTION_MEMO.parse().expect("the text fits a memo");
-            let output = plan_payment_output(&issue_request().await?, amount.0, &memo)?;
+            let payee = issue_request().await?;
+            let memo =
+                format_redemption_memo(&self.wallet.context().account, payee.address.diversifier);
+            let output = plan_payment_output(&payee, amount.0, &memo)?;
             let request = PaymentRequest::new(Operation::Private(vec![output]));
             let options = PaymentOptions {
                 wait_target,

@@ -1,12 +1,12 @@
 //! Every copy of a wallet books the same sales on the same days.
 
 use shardnote_light_wallet::ReadMethod;
-use shardnote_protocol::{chain::ChainId, keys::WalletKind};
+use shardnote_protocol::{chain::ChainId, keys::WalletKind, request::RequestKind};
 use shardnote_wallet_core::{PaymentOptions, SalesScope};
 
 use crate::{
     harness::{Device, EPOCH, HOME_SHARD, REMOTE_SHARD, World},
-    moves::{continue_move, start_move},
+    moves::{continue_move, start_move, try_payment},
     tills::{issue_invoice, start_shop},
 };
 
@@ -48,6 +48,27 @@ async fn moved_balance_is_no_sale_also_for_an_accountant() {
             let totals = statement.unwrap().totals;
             assert_eq!((totals.sale_count, totals.sales.0), (0, 0), "{kind:?}");
             assert!(totals.other_income.0 > 90, "{kind:?}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn payment_to_itself_is_no_sale_on_any_copy() {
+    for kind in [WalletKind::Scan, WalletKind::Light] {
+        let world = World::start().await;
+        let shop = world.create_funded_wallet_of(kind, 100).await;
+        let request = shop.issue_request(RequestKind::Standing).await;
+        assert_eq!(try_payment(&shop, "float", &request).await, "settled");
+        let customer = world.create_funded_wallet(100).await;
+        assert_eq!(try_payment(&customer, "lunch", &request).await, "settled");
+        world.wait_for_epochs(2).await;
+        for device in [&shop.import_viewing_key().await, &shop] {
+            assert_eq!(list_sale_times(device).await.len(), 2, "{kind:?}");
+            let statement = device.sales().build_statement(SalesScope::default()).await;
+            let totals = statement.unwrap().totals;
+            assert_eq!(totals.sales.0, 105, "{kind:?}");
+            assert!(totals.other_income.0 > 0, "{kind:?}");
+            assert_eq!(totals.other_income, totals.payments, "{kind:?}");
         }
     }
 }

@@ -12,16 +12,18 @@ use shardnote_protocol::{
     amount::Amount,
     chain::ChainId,
     keys::{Mnemonic, WalletKind, WalletProfile},
+    request::RequestKind,
 };
 use shardnote_wallet::MemoryStorage;
 use shardnote_wallet_core::{
-    PaymentOptions, PayrollControl, PlanDigest, Wage, WaitTarget, WalletError, error::Result,
+    PaymentOptions, PayrollControl, PlanDigest, SalesScope, Wage, WaitTarget, WalletError,
+    error::Result,
 };
 
 use crate::{
     harness::*,
     ledger::list_effects,
-    moves::{continue_move, start_move},
+    moves::{continue_move, start_move, try_payment},
     observer::{Behavior, observe_process},
 };
 
@@ -517,4 +519,34 @@ async fn address_of_a_code_does_not_show_its_redemption() {
         !parts.any(|part| nullifiers.windows(8).any(|bytes| bytes == part)),
         "an address holds a part of a later nullifier"
     );
+}
+
+#[tokio::test(start_paused = true)]
+async fn redeemed_code_is_no_sale_but_a_payment_with_its_memo_is() {
+    let (world, issuer) = start_issuer(2).await;
+    for (number, kind) in [(0, WalletKind::Scan), (1, WalletKind::Light)] {
+        let shop = world.create_wallet_of_kind(kind).await;
+        let redemption = redeem_code(&shop, &fetch_code(&issuer, number).await).await;
+        shop.sync().await.unwrap();
+        let mut request = shop.issue_request(RequestKind::Standing).await;
+        request.memo = Some(shop.list_payments().await.unwrap().remove(0).memo);
+        assert_eq!(
+            try_payment(&issuer, &format!("lunch-{number}"), &request).await,
+            "settled"
+        );
+        world.wait_for_epochs(2).await;
+        let amount = redemption.unwrap().amount;
+        for device in [&shop.import_viewing_key().await, &shop] {
+            device.sync().await.unwrap();
+            let payments = device.list_payments().await.unwrap();
+            assert!(payments[0].memo == payments[1].memo);
+            let statement = device.sales().build_statement(SalesScope::default()).await;
+            let totals = statement.unwrap().totals;
+            assert_eq!(
+                (totals.sales.0, totals.other_income),
+                (5, amount),
+                "{kind:?}"
+            );
+        }
+    }
 }

@@ -1,4 +1,4 @@
-//! Reads and refunds sales. Every incoming private payment is a *sale*.
+//! Reads and refunds sales. Every incoming private payment is a *sale*, but the books omit some.
 //!
 //! A *refund* here is a payment from the shop to its customer. The status `refunded` is unrelated: it
 //! is that of any payment which the root did not deliver.

@@ -4,8 +4,9 @@ use std::ops::Range;
 
 use super::{
     Store,
+    claims::is_redemption,
     predecessors::has_forwarding_label,
-    sql::{FromSql, Row},
+    sql::{Blob, FromSql, Row},
 };
 use crate::{
     account::Account,
@@ -18,7 +19,7 @@ use crate::{
 /// The column of a statement to which the amount of an entry belongs.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Category {
-    /// An incoming private payment that is neither a refund nor forwarded by a move.
+    /// An incoming private payment that is no refund, and that the wallet has not forwarded, redeemed or paid itself.
     Sale = 0,
     /// A refund of a sale that has reached its payer or still can.
     Return = 1,
@@ -49,7 +50,8 @@ fn select_category(account: &Account, payment: &Payment, is_return: bool) -> (Ca
         Direction::Incoming
             if payment.kind == PaymentKind::Private
                 && !is_return
-                && !has_forwarding_label(&payment.memo, account) =>
+                && !has_forwarding_label(&payment.memo, account)
+                && !is_redemption(account, payment) =>
         {
             (Category::Sale, payment.amount)
         }
@@ -74,7 +76,10 @@ impl Store<'_> {
             Some(receipt) if payment.direction == Direction::Outgoing => self.find_sale(receipt)?,
             _ => None,
         };
-        let (category, amount) = select_category(self.account, payment, receipt.is_some());
+        let (mut category, amount) = select_category(self.account, payment, receipt.is_some());
+        if category == Category::Sale && self.is_self_payment(payment)? {
+            category = Category::OtherIncome;
+        }
         let sale = (sale.as_ref()).or((category == Category::Sale).then_some(payment));
         let till = sale.map(|sale| self.find_till_of_sale(sale)).transpose()?;
         self.sql.execute_statement(
@@ -88,6 +93,39 @@ impl Store<'_> {
                 &payment.fee,
             ],
         )
+    }
+
+    fn is_self_payment(&self, payment: &Payment) -> Result<bool> {
+        let commitment = payment.output.map(|(commitment, _)| Blob(commitment));
+        (self.sql).has_row(
+            "SELECT 1 FROM self_payments WHERE commitment = ?1",
+            &[&commitment],
+        )
+    }
+
+    /// Records `payment` if it is an outgoing one to the wallet's own key. Its incoming entry can precede it.
+    /// A payment to a till stays a sale, because the till cannot tell it from one.
+    pub(super) fn record_self_payment(&self, payment: &Payment) -> Result<()> {
+        let (Direction::Outgoing, Some(address), Some((commitment, _))) =
+            (payment.direction, payment.address(), payment.output)
+        else {
+            return Ok(());
+        };
+        if address.shard != self.account.shard
+            || !self.account.owns_address(address)
+            || self.is_self_payment(payment)?
+        {
+            return Ok(());
+        }
+        (self.sql).execute_statement(
+            "INSERT INTO self_payments VALUES (?1)",
+            &[&Blob(commitment)],
+        )?;
+        let sql = "SELECT sequence, payment FROM payments WHERE address = ?1 AND +id IS NULL";
+        let receipts = self.select_payments(sql, &[&Blob(address)])?;
+        (receipts.iter())
+            .filter(|(_, receipt)| receipt.output.is_some_and(|(other, _)| other == commitment))
+            .try_for_each(|(sequence, receipt)| self.update_books(*sequence, receipt))
     }
 
     /// Returns the earliest timestamp of an entry from `start_ms` on.

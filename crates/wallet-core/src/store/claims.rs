@@ -6,14 +6,40 @@ use std::collections::HashSet;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use shardnote_protocol::{
-    keys::Diversifier, note::Nullifier, settlement::AcceptMask, text::PaymentId,
+    digest::derive_secret,
+    keys::Diversifier,
+    note::Nullifier,
+    settlement::AcceptMask,
+    text::{Memo, PaymentId},
 };
 
 use super::{Store, payroll_registrations::get_id_range, sql::Blob};
-use crate::{error::Result, order_tag::get_order_tag, status::Direction};
+use crate::{
+    account::Account, error::Result, order_tag::get_order_tag, payment::Payment, status::Direction,
+};
 
 /// What the id of every payroll that funds claim codes starts with.
 pub const CLAIM_ID_PREFIX: &str = "claims:";
+
+/// What the memo of the payment that empties a code starts with.
+pub const REDEMPTION_MEMO: &str = "Claim code";
+
+/// Returns the memo with which `payee` empties a code into its address with `diversifier`. Its MAC keeps a
+/// customer from relabelling a sale, and a view-only copy can verify it.
+pub fn format_redemption_memo(payee: &Account, diversifier: Diversifier) -> Memo {
+    let parts = [&payee.viewing_key.outgoing_key[..], &diversifier.0];
+    let mac = derive_secret::<6>("shardnote 5 redemption memo", &parts);
+    let memo = format!("{REDEMPTION_MEMO} {}", hex::encode(*mac));
+    memo.parse().expect("23 bytes fit a memo")
+}
+
+/// Tells whether the incoming `payment` has redeemed or reclaimed a code.
+pub(super) fn is_redemption(payee: &Account, payment: &Payment) -> bool {
+    (payment.memo.as_bytes()).starts_with(REDEMPTION_MEMO.as_bytes())
+        && (payment.address()).is_some_and(|address| {
+            format_redemption_memo(payee, address.diversifier) == payment.memo
+        })
+}
 
 /// Returns the set and the page index of the payroll `id`, if it has the form `claims:SET:INDEX`.
 pub fn parse_claim_page_id(id: &PaymentId) -> Option<(String, u32)> {

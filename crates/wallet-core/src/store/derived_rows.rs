@@ -11,6 +11,7 @@ impl Store<'_> {
     /// Must follow the insertion of the history's entry with `sequence`.
     pub(super) fn insert_derived_rows(&self, sequence: i64, payment: &Payment) -> Result<()> {
         self.update_books(sequence, payment)?;
+        self.record_self_payment(payment)?;
         self.insert_scanned_notice_key(payment)
     }
 

@@ -54,7 +54,8 @@ pub(crate) use self::{
 };
 pub use self::{
     claims::{
-        CLAIM_ID_PREFIX, ClaimSpend, SpendState, derive_claim_diversifier, parse_claim_page_id,
+        CLAIM_ID_PREFIX, ClaimSpend, REDEMPTION_MEMO, SpendState, derive_claim_diversifier,
+        format_redemption_memo, parse_claim_page_id,
     },
     cursor::{Cursor, ShardStatuses, SyncedBlock},
     deferred::CheckpointDigest,

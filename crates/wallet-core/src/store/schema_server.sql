@@ -11,3 +11,6 @@ CREATE TABLE unguarded_payments (
     timestamp_ms INTEGER NOT NULL
 ) STRICT, WITHOUT ROWID;
 CREATE INDEX unguarded_payments_by_time ON unguarded_payments (timestamp_ms);
+
+-- The outputs with which the wallet has paid one of its own addresses. They are no sales.
+CREATE TABLE self_payments (commitment BLOB PRIMARY KEY) STRICT, WITHOUT ROWID;
