@@ -102,6 +102,12 @@ def add_webhook(server, models, admin, name, receiver, event_type):
     receiver.webhook = standardwebhooks.Webhook(server.call(admin, "create_webhook", body=body).secret)
 
 
+def remove_sync_state(event):
+    """Returns `event` without the keys that depend on the newest block at the time of its read."""
+    sync_keys = {"as_of", "stale", "lagging_chains", "final_after_ms"}
+    return event | {"data": {key: value for key, value in event["data"].items() if key not in sync_keys}}
+
+
 def check_webhooks(server, models, admin):
     redirect_target = Receiver(204)
     receivers = {
@@ -133,8 +139,12 @@ def check_webhooks(server, models, admin):
     payment_message_id, payment_event = receivers["secure"].take_request()
     entry = models.HistoryEntry.from_dict(payment_event["data"])
     assert (entry.request_id, entry.amount) == ("order-1", "5.00") and payment_message_id != message_id
-    for name in ["failing", "failing", "redirecting", "gone"]:
-        assert receivers[name].take_request() == (message_id, event), name
+    # Each webhook reads the invoice by itself, so a block can arrive between two reads. A retry has the same body.
+    messages = {"silent": (message_id, event)}
+    for name in ["failing", "redirecting", "gone"]:
+        messages[name] = other_id, other_event = receivers[name].take_request()
+        assert (other_id, remove_sync_state(other_event)) == (message_id, remove_sync_state(event)), (name, other_event, event)
+    assert receivers["failing"].take_request() == messages["failing"]
     expected_errors = {"untrusted": "certificate", "failing": "500", "redirecting": "307", "gone": "410"}
     wait_until(lambda: all(text in (read_webhooks()[name].last_error or "") for name, text in expected_errors.items()))
     wait_until(lambda: read_webhooks()["secure"].pending_count == 0)
@@ -146,11 +156,11 @@ def check_webhooks(server, models, admin):
         receivers[name].status = 204
     server.start()
     for name in ["silent", "failing"]:
-        assert receivers[name].take_request() == (message_id, event), name
+        assert receivers[name].take_request() == messages[name], name
         wait_until(lambda: read_webhooks()[name].pending_count == 0)
     assert receivers["gone"].requests.empty()
     run_wallet("supplier", "webhook retry gone")
-    assert receivers["gone"].take_request() == (message_id, event)
+    assert receivers["gone"].take_request() == messages["gone"]
     assert receivers["secure"].requests.empty() and receivers["untrusted"].requests.empty()
     assert redirect_target.connection_count == 0
     assert server.call(web_shop, "get_request", "order-1").status == "paid"
