@@ -9,3 +9,4 @@ mod queries;
 mod records;
 mod storage;
 mod syncs;
+mod tails;
