@@ -12,9 +12,9 @@ use shardnote_protocol::tail::{
     LocalBatchesRequest, MAX_DOWNLOAD_BATCH_COUNT, MAX_DOWNLOAD_OUTPUT_COUNT,
 };
 
-use super::LedgerView;
 use super::view::NOT_IN_MEMORY;
 use super::window::estimate_byte_count;
+use super::{Ledger, LedgerView};
 use crate::feed::{Batch, FeedBlock};
 use crate::queries::{LocalBatchesQuery, require_record};
 use crate::recent_cache::create_recent_cache;
@@ -60,6 +60,15 @@ impl Default for OldBatches {
 impl OldBatches {
     pub fn byte_count(&self) -> u64 {
         self.0.weight()
+    }
+}
+
+impl Ledger {
+    /// Returns once the local tree of a followed shard has `leaf_count` leaves.
+    pub async fn wait_for_batches(&self, chain: ChainId, leaf_count: u64) {
+        let mut state = self.states[&chain].subscribe();
+        // The wait cannot fail, because `self` owns the sender.
+        drop((state.wait_for(|state| state.frontier.leaf_count() >= leaf_count)).await);
     }
 }
 
@@ -128,6 +137,8 @@ impl LedgerView<'_> {
         let (shard, summary) = require_record(block.proof.header.shard_summary())?;
         let mut minted_count = 0;
         if summary.minted_epoch > 0 {
+            let root_height = self.ledger.get_state(ChainId::Root).height();
+            require_record((summary.minted_epoch <= root_height).then_some(()))?;
             let seal = self.read_block(ChainId::Root, summary.minted_epoch)?;
             let statuses = &require_record(seal.status.as_ref())?.shards;
             minted_count =

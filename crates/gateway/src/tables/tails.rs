@@ -16,6 +16,7 @@ use tokio::time::{Instant, sleep, timeout};
 use super::building::LedgerSource;
 use super::{TableService, Task};
 use crate::ledger::Ledger;
+use crate::paying::ShardTip;
 use crate::queries::require_record;
 
 /// A stored page stays for this many epochs after its mint, as long as a window, so that a slow sync can end.
@@ -71,12 +72,12 @@ impl TailSource for LedgerSource {
 }
 
 impl TableService {
-    /// Returns once the ledger has the block of `scope`, or after `catch_up_timeout`. In that case the
-    /// tables report what they lack.
+    /// Returns once the ledger has the block of `scope` and its minted seal, or after `catch_up_timeout`.
+    /// In that case the tables report what they lack.
     pub(super) async fn wait_for_tail(&self, scope: TailScope) {
         let chain = ChainId::Shard(scope.shard);
         if self.ledger.is_followed(chain) {
-            let wait = self.ledger.wait_for_height(chain, scope.height);
+            let wait = ShardTip::wait_for_height(&self.ledger, scope.shard, scope.height);
             if timeout(self.catch_up_timeout, wait).await.is_err() {
                 self.metrics.table_failures.count_event("behind");
             }

@@ -92,7 +92,9 @@ async fn operators_wait_for_the_block_of_a_tail() {
         network.publish_chain(SHARD_CHAIN, network.get_height(SHARD_CHAIN));
     };
     let queries = operators.check_manifest(client, DEFAULT_PEERS, tail, &[61]);
-    tokio::join!(queries, publish_block).0.unwrap();
+    let download = count_downloaded_batches(network, client, 20..21);
+    let (result, batch_count, ()) = tokio::join!(queries, download, publish_block);
+    assert_eq!((result, batch_count), (Ok(()), Some(1)));
 }
 
 #[tokio::test]

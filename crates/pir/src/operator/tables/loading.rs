@@ -122,6 +122,7 @@ impl Tables {
     /// Applies the cache's limit to the tables that readers have released.
     pub(in crate::operator) fn evict_excess(&self) {
         self.cache.evict_excess();
+        self.tails.evict_excess();
     }
 
     pub(in crate::operator) fn is_cached(&self, key: CacheKey) -> bool {

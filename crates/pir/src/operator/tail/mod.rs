@@ -66,6 +66,10 @@ impl TailState {
         self.temporary_cache.byte_count()
     }
 
+    pub fn evict_excess(&self) {
+        self.temporary_cache.evict_excess();
+    }
+
     fn read_pages(&self) -> RwLockReadGuard<'_, StoredPages> {
         self.stored_pages.read().expect("no holder panics")
     }
