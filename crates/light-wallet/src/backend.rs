@@ -227,7 +227,7 @@ impl LightBackend {
                     .read_store(move |store| store.read_pending_transaction(&id))
                     .await?
             {
-                self.start_follower(transaction).await?;
+                Box::pin(self.start_follower(transaction)).await?;
             }
         }
         Ok(())
@@ -421,11 +421,11 @@ impl Backend for LightBackend {
     }
 
     fn poll_chain(&self) -> BoxFuture<'_, Result<SyncState>> {
-        Box::pin(self.fence_schedule.run_beside(self.poll_payments(None)))
+        Box::pin((self.fence_schedule).run_beside(Box::pin(self.poll_payments(None))))
     }
 
     fn poll_request(&self, request: WatchedRequest) -> BoxFuture<'_, Result<SyncState>> {
-        Box::pin((self.fence_schedule).run_beside(self.poll_payments(Some(request))))
+        Box::pin((self.fence_schedule).run_beside(Box::pin(self.poll_payments(Some(request)))))
     }
 
     fn stop_polling(&self) {

@@ -144,7 +144,7 @@ impl Follower {
             return Ok(false);
         }
         let mut sync = std::mem::take(&mut self.sync);
-        let result = sync.run_beside(self.follow_subscription()).await;
+        let result = sync.run_beside(Box::pin(self.follow_subscription())).await;
         self.sync = sync;
         result
     }

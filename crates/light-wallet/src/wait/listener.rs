@@ -156,7 +156,7 @@ impl Listener {
         let clock = &pool.context.clock;
         let (mut stream, slots) = match self.stream.take() {
             Some(stream) => stream,
-            None => self.open_stream(pool, None).await?,
+            None => Box::pin(self.open_stream(pool, None)).await?,
         };
         let event = stream.receive_event(pool.timeout() / 2).await;
         let received_at = clock.monotonic_time();
@@ -171,8 +171,8 @@ impl Listener {
             // The reply may hold a table with a payment to a new request, so it is read again.
             let entry = Arc::clone(&stream.group.entry);
             let (stream, result) = join(
-                self.open_stream(pool, Some(stream)),
-                update_statuses(pool, &entry),
+                Box::pin(self.open_stream(pool, Some(stream))),
+                Box::pin(update_statuses(pool, &entry)),
             )
             .await;
             self.stream = Some(stream?);
@@ -180,7 +180,9 @@ impl Listener {
             return Ok(Step::Idle);
         }
         let result = match event {
-            Ok(Event::Expired) if self.has_expired => return self.restart_without_gap(pool).await,
+            Ok(Event::Expired) if self.has_expired => {
+                return Box::pin(self.restart_without_gap(pool)).await;
+            }
             // The gateway may just have restarted, and a complete sync costs more than a whole wait.
             Ok(Event::Expired) => {
                 self.has_expired = true;

@@ -94,9 +94,9 @@ impl WaitOrigins {
     pub async fn run_sync(&self, synchronizer: &Synchronizer) -> Result<()> {
         let context = &synchronizer.pool.context;
         let started_at = context.clock.monotonic_time();
-        context
-            .sync_with_fence(synchronizer.sync_completely())
-            .await?;
+        // Otherwise every poll would allocate and move the state of a sync, which is over 50 KB.
+        let sync = Box::pin(synchronizer.sync_completely());
+        Box::pin(context.sync_with_fence(sync)).await?;
         let cursor = context.read_cursor().await?;
         self.lock_origins().sync = Some((started_at, cursor));
         Ok(())

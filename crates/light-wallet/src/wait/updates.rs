@@ -3,7 +3,7 @@
 //! A *check* verifies an update for a reason that depends on no payment, and its failure ends the
 //! stream. An update with a record is verified too, but its failure only discards that record.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use shardnote_pir::{Record, RecordProgress, RecordReader, RecordUpdate, list_tag_days};
 use shardnote_protocol::{chain::ChainId, compact::Checkpoint, witness::TreeKind};
@@ -30,7 +30,7 @@ const CHECK_INTERVAL_EPOCH_COUNT: u32 = 10;
 pub(super) struct UpdateChain {
     newest: Position,
     /// The newest checkpoint, unless it has passed a check.
-    unchecked: Option<Checkpoint>,
+    unchecked: Option<Arc<Checkpoint>>,
     /// The reader returns here when a check fails.
     checked: Position,
     checked_at: Duration,
@@ -118,6 +118,7 @@ impl UpdateChain {
             let tag = tags[record.slot_index].filter(|tag| days.contains(&tag.day))?;
             Some(convert_record(record, tag))
         }));
+        let checkpoint = Arc::new(checkpoint);
         let is_check_due = self.is_check_due(context, &checkpoint);
         let digest = CheckpointDigest::from_checkpoint(&checkpoint);
         let header = &checkpoint.proof.header;
@@ -128,7 +129,7 @@ impl UpdateChain {
             self.record_check(context, verify_checkpoint(context, &checkpoint))?;
             true
         } else {
-            self.unchecked = Some(checkpoint.clone());
+            self.unchecked = Some(Arc::clone(&checkpoint));
             !hits.is_empty() && verify_checkpoint(context, &checkpoint).is_ok()
         };
         // The records' groups stay out of the checkpoint's, where they could save a request for a path.
@@ -145,7 +146,7 @@ impl UpdateChain {
             }
             store.defer_checkpoint(digest, &checkpoint, &groups)?;
             if is_verified {
-                store.accept_newest_checkpoint(checkpoint, apply)?;
+                store.accept_newest_checkpoint(Arc::unwrap_or_clone(checkpoint), apply)?;
                 store.settle_payments()?;
             }
             if is_check_due {
@@ -158,8 +159,8 @@ impl UpdateChain {
         if let Some((checkpoint, groups, apply)) = context.write_store_deferred(write).await? {
             self.check_newest(context)
                 .inspect_err(|_| self.has_gap = false)?;
-            pool.commit_findings(VerifiedCheckpoint::new(checkpoint, groups), apply)
-                .await?;
+            let checkpoint = VerifiedCheckpoint::new(Arc::unwrap_or_clone(checkpoint), groups);
+            Box::pin(pool.commit_findings(checkpoint, apply)).await?;
         }
         self.has_gap = false;
         Ok(is_verified)

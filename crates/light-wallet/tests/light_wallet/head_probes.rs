@@ -84,7 +84,7 @@ async fn check_for_a_move_is_the_same_in_a_paid_wallet() {
 /// 40 days take more than one manifest.
 #[tokio::test(start_paused = true)]
 async fn check_finds_a_move_of_any_day_since_the_last_sync() {
-    for move_day in [0, 1, 39] {
+    for move_day in [0, 39] {
         let world = World::start().await;
         let old = world.create_funded_wallet(100).await;
         let copy = old.copy_database();

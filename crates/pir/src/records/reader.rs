@@ -8,7 +8,7 @@ use shardnote_protocol::{
     poseidon::Domain,
     spend_context::{CompleteGroups, LeafCounts},
     tag::LookupKey,
-    tree::{Frontier, GroupId},
+    tree::{Frontier, GroupId, MerklePath},
     witness::TreeKind,
 };
 
@@ -245,10 +245,11 @@ fn connect_record(
         own_groups.insert((record.tree, id), group);
         node = FieldElement::hash_elements(Domain::TreeNode, group);
     }
-    let path = frontier.compute_path(position, |id| {
+    let path_groups = frontier.list_complete_groups(position).map(|id| {
         let key = (record.tree, id);
         own_groups.get(&key).or(groups.get(&key)).copied()
-    })?;
-    (path.compute_root(Domain::TreeNode, leaf_hash) == frontier.compute_root())
-        .then_some(own_groups)
+    });
+    let path = MerklePath::from_groups(position, path_groups.collect::<Option<Vec<_>>>()?);
+    let ancestor = frontier.get_ancestor(position, path.siblings.len())?;
+    (path.compute_root(Domain::TreeNode, leaf_hash) == ancestor).then_some(own_groups)
 }
