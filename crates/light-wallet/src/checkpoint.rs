@@ -20,7 +20,7 @@ use shardnote_wallet_core::{
     store::{Cursor, ShardStatuses, Store, SyncedBlock},
 };
 
-use crate::operators::OperatorPool;
+use crate::operators::{OperatorPool, QueryGroup};
 
 /// The most gateways that a wallet asks for a checkpoint that looks old.
 const COMPARED_GATEWAY_COUNT: usize = 3;
@@ -177,49 +177,49 @@ impl OperatorPool {
         read_block: Option<SyncedBlock>,
     ) -> Result<(VerifiedCheckpoint, Manifest)> {
         let stored = &self.context.read_cursor().await?;
+        // The hedge finds an entry gateway that answers, before any call that has a longer timeout.
+        let first_checkpoint = self.run_with_hedge(|gateway| async move {
+            self.request_checkpoint(&gateway, stored, 0, None, read_block)
+                .await
+        });
+        let first_checkpoint = &first_checkpoint.await?;
         self.run_on_group(|group| async move {
-            let mut checkpoint = self
-                .request_checkpoint(&group.entry, stored, 0, None, read_block)
-                .await?;
-            let mut is_height_confirmed = false;
-            loop {
-                let frontier = checkpoint.cursor.receipt_frontier.clone();
-                let mut exchange = ManifestExchange::new(scope, self.context.shard(), &frontier);
-                self.send_calls(&group, &mut exchange, 2 * self.timeout())
-                    .await?;
-                let manifest = exchange
-                    .finish()
-                    .map_err(|error| group.attribute_error(error))?;
-                let peer_heights = manifest.peer_heights().into_iter().zip(0..);
-                let (peer_height, peer_index) = peer_heights.max().unwrap_or_default();
-                if !is_height_confirmed && peer_height > checkpoint.cursor.height() {
-                    is_height_confirmed = true;
-                    checkpoint = match self
-                        .request_checkpoint(&group.entry, stored, peer_height, None, read_block)
-                        .await
+            // The manifest of the empty tree waits for no window, during which the heights would grow.
+            let empty_manifest = self.request_manifest(&group, scope, Frontier::default());
+            let peer_heights = empty_manifest.await?.peer_heights();
+            let (peer_height, peer_index) =
+                (peer_heights.into_iter().zip(0..).max()).unwrap_or_default();
+            let mut checkpoint = first_checkpoint.clone();
+            if peer_height > checkpoint.cursor.height() {
+                let request =
+                    self.request_checkpoint(&group.entry, stored, peer_height, None, read_block);
+                checkpoint = match request.await {
+                    // One peer alone may be lying.
+                    Err(AttemptError::Gateway(GatewayFault::Behind { height }))
+                        if peer_heights.iter().filter(|&&other| other > height).count() == 1 =>
                     {
-                        // One peer alone may be lying.
-                        Err(AttemptError::Gateway(GatewayFault::Behind { height }))
-                            if manifest
-                                .peer_heights()
-                                .iter()
-                                .filter(|&&other| other > height)
-                                .count()
-                                == 1 =>
-                        {
-                            return Err(group
-                                .blame_peer(peer_index, "claims a block that no other operator has")
-                                .into());
-                        }
-                        result => result?,
-                    };
-                }
-                if checkpoint.cursor.receipt_frontier == frontier {
-                    return Ok((checkpoint, manifest));
-                }
+                        let cause = "claims a block that no other operator has";
+                        return Err(group.blame_peer(peer_index, cause).into());
+                    }
+                    result => result?,
+                };
             }
+            let frontier = checkpoint.cursor.receipt_frontier.clone();
+            let manifest = self.request_manifest(&group, scope, frontier).await?;
+            Ok((checkpoint, manifest))
         })
         .await
+    }
+
+    async fn request_manifest(
+        &self,
+        group: &QueryGroup,
+        scope: Scope,
+        receipt_frontier: Frontier,
+    ) -> Result<Manifest, GatewayFault> {
+        let mut exchange = ManifestExchange::new(scope, self.context.shard(), &receipt_frontier);
+        (self.send_calls(group, &mut exchange, 2 * self.timeout())).await?;
+        (exchange.finish()).map_err(|error| group.attribute_error(error))
     }
 
     /// Asks `gateway` until it serves a checkpoint that has `min_height`, and is older than neither

@@ -5,6 +5,7 @@ use std::{
     time::Duration,
 };
 
+use futures::future::join_all;
 use shardnote_pir::{Exchange, QueryError};
 use shardnote_protocol::{
     digest::Digest,
@@ -13,6 +14,7 @@ use shardnote_protocol::{
     operator::{Operator, QUERY_OPERATOR_COUNT},
 };
 use shardnote_wallet_core::{
+    backoff::Backoff,
     context::Context,
     error::{GatewayFault, Result, WalletError},
     gateways::{AttemptError, Gateway, fail_over_with_hedge},
@@ -278,19 +280,30 @@ impl OperatorPool {
 
     /// Sends each call of the query `exchange`, to other operators after a failure.
     pub async fn run_query<E: Exchange>(&self, exchange: E) -> Result<E::Output> {
-        let exchange = futures::lock::Mutex::new(exchange);
-        let shared_exchange = &exchange;
+        Ok(self.run_queries(vec![exchange]).await?.remove(0))
+    }
+
+    /// Like [`Self::run_query`] for all `exchanges` at once. They share each group of operators, so one
+    /// faulty operator is replaced once.
+    pub async fn run_queries<E: Exchange>(&self, exchanges: Vec<E>) -> Result<Vec<E::Output>> {
+        let exchanges = futures::lock::Mutex::new(exchanges);
+        let shared_exchanges = &exchanges;
         let entry = self.run_on_group(|group| async move {
-            let timeout = self.download_timeout();
-            self.send_calls(&group, &mut *shared_exchange.lock().await, timeout)
-                .await?;
+            let (timeout, mut exchanges) = (self.download_timeout(), shared_exchanges.lock().await);
+            // Rule LIGHT-4: the timer hides the preparation of all exchanges.
+            let ticks_per_epoch = (CALL_TICKS_PER_EPOCH / exchanges.len().max(1) as u32).max(1);
+            let mut calls = Vec::new();
+            for exchange in exchanges.iter_mut() {
+                calls.push(self.send_timed_calls(&group, exchange, timeout, ticks_per_epoch));
+            }
+            // A reply that arrives after another call's fault is kept, so a slow link makes progress.
+            (join_all(calls).await.into_iter()).collect::<Result<(), _>>()?;
             Ok(group.entry)
         });
         let entry = entry.await?;
-        exchange
-            .into_inner()
-            .finish()
-            .map_err(|_| blame_all_operators(&entry))
+        (exchanges.into_inner().into_iter())
+            .map(|exchange| exchange.finish().map_err(|_| blame_all_operators(&entry)))
+            .collect()
     }
 
     /// Sends the remaining calls of `exchange` to `group`.
@@ -300,14 +313,27 @@ impl OperatorPool {
         exchange: &mut impl Exchange,
         timeout: Duration,
     ) -> Result<(), GatewayFault> {
-        let operators = self.get_peer_keys(group);
-        let mut overload_delay = self.context.get_epoch_duration(1) / 16;
+        (self.send_timed_calls(group, exchange, timeout, CALL_TICKS_PER_EPOCH)).await
+    }
+
+    async fn send_timed_calls(
+        &self,
+        group: &QueryGroup,
+        exchange: &mut impl Exchange,
+        timeout: Duration,
+        ticks_per_epoch: u32,
+    ) -> Result<(), GatewayFault> {
+        let (operators, epoch) = (
+            self.get_peer_keys(group),
+            self.context.get_epoch_duration(1),
+        );
+        let (mut backoff, mut total_delay) = (Backoff::new(epoch / 8, 2 * epoch), Duration::ZERO);
         loop {
             let call = exchange.create_call(&operators, &mut rand::rng());
             let Some(call) = call.map_err(|error| group.attribute_error(error))? else {
                 return Ok(());
             };
-            self.wait_for_tick(CALL_TICKS_PER_EPOCH).await;
+            self.wait_for_tick(ticks_per_epoch).await;
             let reply = group
                 .entry
                 .await_with_timeout(timeout, group.entry.client.call_tables(&call))
@@ -316,10 +342,11 @@ impl OperatorPool {
             match reply {
                 // A retry needs fresh query keys, so it creates the call again.
                 Err(GatewayFault::Api(shardnote_api::ApiError::Overloaded { .. }))
-                    if overload_delay < timeout =>
+                    if total_delay < timeout =>
                 {
-                    self.context.clock.sleep(overload_delay).await;
-                    overload_delay *= 2;
+                    let delay = backoff.take_delay();
+                    self.context.clock.sleep(delay).await;
+                    total_delay += delay;
                 }
                 reply => exchange
                     .accept_reply(&reply?)

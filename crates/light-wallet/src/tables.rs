@@ -6,6 +6,7 @@ use shardnote_pir::{BatchSlice, Capacity, Lookup, Manifest, Matches, TailScope, 
 use shardnote_protocol::{
     encryption::{Output, OutputScanner},
     spend_context::CompleteGroups,
+    tag::LookupKey,
 };
 use shardnote_wallet_core::{account::Account, error::Result};
 
@@ -14,12 +15,14 @@ use crate::{
     hit::{BatchLocation, Hit, list_purchases},
     keys::{KeyId, TagId},
     operators::{DECODING_TICKS_PER_EPOCH, OperatorPool, blame_all_operators},
-    rounds::{TableSearch, TagLookup},
+    rounds::{Round, TableSearch, TagLookup},
     search::TagSearch,
 };
 
 /// Rule LIGHT-4: every sync sends this query for note rows, also if it needs none.
 const NOTE_ROW_CAPACITY: Capacity = Capacity::Batch(16);
+/// A daily sync has a closed day, two tables of the open day and the window.
+const MAX_CONCURRENT_QUERY_COUNT: usize = 4;
 
 /// The fetched parts of batches, by leaf position and first output index.
 #[derive(Default)]
@@ -102,6 +105,8 @@ pub(crate) struct TableReader<'a> {
     slices: FetchedSlices,
     /// The row of each slice.
     row_indexes: BTreeMap<(u64, usize), u64>,
+    /// The tables of one day have the same lookups.
+    lookup_keys: BTreeMap<TagId, LookupKey>,
 }
 
 impl<'a> TableReader<'a> {
@@ -111,6 +116,7 @@ impl<'a> TableReader<'a> {
             manifest,
             slices: FetchedSlices::default(),
             row_indexes: BTreeMap::new(),
+            lookup_keys: BTreeMap::new(),
         }
     }
 
@@ -152,18 +158,19 @@ impl<'a> TableReader<'a> {
         groups: &mut CompleteGroups,
     ) -> Result<Vec<Hit>> {
         // The tables take turns, because a hit in one can add indexes to one from before ledger time.
-        let mut is_complete = false;
-        while !is_complete {
-            is_complete = true;
-            for (table_index, table_search) in table_searches.iter_mut().enumerate() {
-                let Some(round) = table_search.plan_round(search) else {
-                    continue;
-                };
-                let results = self
-                    .look_up_tags(table_index, &round.lookups, Capacity::Batch(round.capacity))
-                    .await?;
-                table_search.record_results(round, results);
-                is_complete = false;
+        loop {
+            let rounds = (table_searches.iter_mut().enumerate())
+                .filter_map(|(table_index, table)| Some((table_index, table.plan_round(search)?)));
+            let rounds = Vec::from_iter(rounds);
+            if rounds.is_empty() {
+                break;
+            }
+            let mut results = Vec::new();
+            for rounds in rounds.chunks(MAX_CONCURRENT_QUERY_COUNT) {
+                results.extend(self.look_up_tags(rounds).await?);
+            }
+            for ((table_index, round), results) in rounds.into_iter().zip(results) {
+                table_searches[table_index].record_results(round, results);
             }
         }
         let fetched_rows = BTreeSet::from_iter(self.row_indexes.values().copied());
@@ -180,25 +187,25 @@ impl<'a> TableReader<'a> {
             .find_hits(account, tail, tags.into_iter(), groups))
     }
 
-    async fn look_up_tags(
-        &self,
-        table_index: usize,
-        lookups: &[TagLookup],
-        capacity: Capacity,
-    ) -> Result<Vec<Matches>> {
-        let lookups = lookups.iter().map(|&TagLookup { tag, group }| Lookup {
-            day: tag.day,
-            key: tag.derive_lookup_key(&self.pool.context.account),
-            group,
-        });
-        let lookup_count = lookups.len();
-        let lookups = pad_lookups(lookups.collect(), capacity);
-        let mut results = self
-            .pool
-            .run_query(self.manifest.look_up_tags(table_index, &lookups, capacity))
-            .await?;
-        results.truncate(lookup_count);
-        Ok(results)
+    /// Sends each of `rounds` to the table at its index. Returns the results of each round's lookups,
+    /// followed by those of its padding.
+    async fn look_up_tags(&mut self, rounds: &[(usize, Round)]) -> Result<Vec<Vec<Matches>>> {
+        let (account, mut exchanges) = (&self.pool.context.account, Vec::new());
+        for (table_index, round) in rounds {
+            let lookups = round
+                .lookups
+                .iter()
+                .map(|&TagLookup { tag, group }| Lookup {
+                    day: tag.day,
+                    key: *(self.lookup_keys.entry(tag))
+                        .or_insert_with(|| tag.derive_lookup_key(account)),
+                    group,
+                });
+            let capacity = Capacity::Batch(round.capacity);
+            let lookups = pad_lookups(lookups.collect(), capacity);
+            exchanges.push(self.manifest.look_up_tags(*table_index, &lookups, capacity));
+        }
+        self.pool.run_queries(exchanges).await
     }
 
     async fn fetch_rows(&mut self, row_indexes: &[u64], capacity: Capacity) -> Result<()> {

@@ -41,20 +41,39 @@ fn get_parent_range(range: &Range<u64>) -> Range<u64> {
 }
 
 impl TreeShape {
+    /// Returns the length of [`Self::list_siblings`].
+    #[cfg(feature = "operator")]
+    pub fn count_siblings(&self, range: Range<u64>) -> usize {
+        (self.list_sibling_ranges(range))
+            .map(|(_, indexes)| indexes.count())
+            .sum()
+    }
+
+    /// Returns the indexes of the siblings of `range`, each after an index into `levels`.
+    #[cfg(feature = "operator")]
+    fn list_sibling_ranges(
+        &self,
+        mut range: Range<u64>,
+    ) -> impl Iterator<Item = (usize, Range<u64>)> {
+        let mut node_count = self.node_count;
+        (0..self.levels.len()).flat_map(move |level_index| {
+            let ranges = get_sibling_ranges(&range, node_count);
+            (range, node_count) = (get_parent_range(&range), node_count.div_ceil(GROUP_SIZE));
+            ranges.map(|indexes| (level_index, indexes))
+        })
+    }
+
     /// Returns the nodes that connect `range` to the root. `get_node` takes an index into `levels`
     /// and an index within that level.
     #[cfg(feature = "operator")]
     pub fn list_siblings(
         &self,
-        mut range: Range<u64>,
+        range: Range<u64>,
         get_node: impl Fn(usize, u64) -> FieldElement,
     ) -> Vec<FieldElement> {
-        let mut node_count = self.node_count;
         let mut siblings = Vec::new();
-        for level_index in 0..self.levels.len() {
-            let indexes = get_sibling_ranges(&range, node_count).into_iter().flatten();
+        for (level_index, indexes) in self.list_sibling_ranges(range) {
             siblings.extend(indexes.map(|index| get_node(level_index, index)));
-            (range, node_count) = (get_parent_range(&range), node_count.div_ceil(GROUP_SIZE));
         }
         siblings
     }
@@ -82,8 +101,7 @@ impl RangeTree {
             let empty_node = get_empty_node(shape.domain, level);
             children.resize(children.len().next_multiple_of(ARITY), empty_node);
             let groups = children.as_chunks().0.to_vec();
-            let hash_group = |group: &Group| FieldElement::hash_elements(shape.domain, *group);
-            nodes = groups.iter().map(hash_group).collect();
+            nodes = FieldElement::hash_each(shape.domain, groups.iter().copied());
             (range, node_count) = (get_parent_range(&range), node_count.div_ceil(GROUP_SIZE));
             let first_id = GroupId {
                 level: level as u8,

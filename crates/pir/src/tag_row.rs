@@ -31,7 +31,7 @@ impl_redacted_debug!(Lookup);
 /// The distance counts back from the last note row of the table's pages, so that a wallet need not
 /// know the size of the pages before its cursor.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Entry([u8; 6]);
+pub(crate) struct Entry(pub [u8; 6]);
 
 impl Entry {
     /// `row_distance` must fit `distance_bit_count` bits, which are at most 32.

@@ -8,11 +8,11 @@ use futures::future::try_join_all;
 use shardnote_pir::PayerCiphertext;
 use shardnote_pir::operator::{EpochSource, SealedEpoch, TableError, Tables};
 use shardnote_protocol::chain::{ChainId, ShardId};
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 use tokio::task::{JoinError, spawn_blocking};
 use tokio::time::{Instant, sleep};
 
-use super::Task;
+use super::{TableProgress, Task};
 use crate::ledger::{Ledger, Seal};
 use crate::monitoring::WorkloadMetrics;
 use crate::queries::PayerCiphertextsQuery;
@@ -48,6 +48,9 @@ fn convert_seal(
                 .map(|(_, batch)| batch.lookup_keys.clone())
                 .collect(),
         ),
+        batch_trees: (batches.iter())
+            .map(|(_, batch)| batch.has_tree().then(|| batch.tree().clone()))
+            .collect(),
         batches: (batches
             .iter()
             .map(|(decision, batch)| (*decision, batch.outputs.clone())))
@@ -114,7 +117,7 @@ fn split_steps<T>(epochs: Vec<T>, count_outputs: impl Fn(&T) -> usize) -> Vec<Ve
 pub async fn extend_tables(
     tables: Arc<Tables>,
     ledger: Arc<Ledger>,
-    leaf_count: watch::Sender<u64>,
+    progress: watch::Sender<TableProgress>,
     metrics: Arc<WorkloadMetrics>,
     epoch: Duration,
 ) -> Task {
@@ -140,9 +143,24 @@ pub async fn extend_tables(
                 }
                 sleep(epoch).await;
             }
-            leaf_count.send_replace(tables.leaf_count());
+            progress.send_if_modified(|progress| progress.advance_to(tables.leaf_count()));
         }
         metrics.indexed.observe_age(timestamp_ms);
+    }
+}
+
+/// Builds the next large tag tables in advance, while `has_syncs` is notified.
+pub async fn prepare_tag_tables(
+    tables: Arc<Tables>,
+    has_syncs: Arc<Notify>,
+    epoch: Duration,
+) -> Task {
+    loop {
+        has_syncs.notified().await;
+        let tables = tables.clone();
+        // The first request that needs a table reports why it cannot be built.
+        drop(spawn_blocking(move || tables.prepare_tag_tables()).await?);
+        sleep(epoch).await;
     }
 }
 

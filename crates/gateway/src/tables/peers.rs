@@ -1,8 +1,8 @@
 //! Forwards query keys to the other operators of the network file, and to no other address.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -11,7 +11,7 @@ use shardnote_api::{ApiError, ClientOptions, GatewayClient};
 use shardnote_pir::messages::{PeerRequest, PublicKeyBytes};
 use shardnote_pir::operator::PeerAnswers;
 use shardnote_protocol::network::Network;
-use shardnote_protocol::operator::OperatorKey;
+use shardnote_protocol::operator::{OperatorKey, QUERY_OPERATOR_COUNT};
 use tokio::sync::{oneshot, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
@@ -27,6 +27,19 @@ const PROBE_TIMEOUT_EPOCHS: u32 = 2;
 const SILENT_TIMEOUT_DIVISOR: u32 = 4;
 /// A peer's timeout grows by this many times the duration of the entry gateway's own part.
 const PEER_SLOWDOWN_FACTOR: u32 = 3;
+/// An operator counts as overloaded for this many epochs after a refusal.
+const OVERLOAD_EPOCHS: u32 = 2;
+
+/// When an operator has last refused a call.
+#[derive(Default)]
+struct LastRefusal(Mutex<Option<Instant>>);
+
+/// Why a peer has not answered.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum PeerError {
+    Overloaded,
+    Other,
+}
 
 /// The gateways of one operator.
 struct Peer {
@@ -34,12 +47,24 @@ struct Peer {
     gateways: Vec<(GatewayClient, watch::Receiver<bool>)>,
     /// The gateway that is tried first.
     preferred_index: AtomicUsize,
+    last_refusal: LastRefusal,
 }
 
 pub struct Peers {
     peers: BTreeMap<PublicKeyBytes, Peer>,
+    own_last_refusal: LastRefusal,
     epoch: Duration,
     metrics: Arc<WorkloadMetrics>,
+}
+
+impl LastRefusal {
+    fn record_refusal(&self) {
+        *self.0.lock().expect("no holder panics") = Some(Instant::now());
+    }
+
+    fn is_within(&self, duration: Duration) -> bool {
+        (self.0.lock().expect("no holder panics")).is_some_and(|time| time.elapsed() < duration)
+    }
 }
 
 impl Peers {
@@ -54,7 +79,7 @@ impl Peers {
         let epoch = Duration::from_millis(network.genesis.timing.epoch_ms);
         let mut peers = BTreeMap::new();
         for operator in network.list_public_operators() {
-            if operator.public_key == own_key.public_key() {
+            if operator.encryption_key == own_key.encryption_key() {
                 continue;
             }
             let gateways = OperatorGateways::new(network, operator, Some(own_key), client_options);
@@ -66,18 +91,39 @@ impl Peers {
             let peer = Peer {
                 gateways: gateways.collect(),
                 preferred_index: AtomicUsize::new(0),
+                last_refusal: LastRefusal::default(),
             };
             peers.insert(operator.encryption_key.0, peer);
         }
         Self {
             peers,
+            own_last_refusal: LastRefusal::default(),
             epoch,
             metrics: metrics.clone(),
         }
     }
 
+    /// Records that this process has refused a call for its load.
+    pub fn record_own_refusal(&self) {
+        self.own_last_refusal.record_refusal();
+    }
+
+    /// Tells whether enough operators for a query are neither overloaded nor silent.
+    fn has_available_group(&self) -> bool {
+        let duration = self.epoch * OVERLOAD_EPOCHS;
+        let is_available = |peer: &&Peer| {
+            !peer.last_refusal.is_within(duration)
+                && (peer.gateways.iter()).any(|(_, is_silent)| !*is_silent.borrow())
+        };
+        let own_count = usize::from(!self.own_last_refusal.is_within(duration));
+        own_count + self.peers.values().filter(is_available).count() >= QUERY_OPERATOR_COUNT
+    }
+
     /// Sends `requests` while `own_part` runs. If that fails, it cancels them. After it, a peer that
     /// is not silent has at least `timeout_epoch_count` epochs, because a retry repeats all 4 passes.
+    ///
+    /// An overloaded peer counts as failed only if the wallet can replace it. Otherwise the call fails as
+    /// overloaded, and the wallet backs off.
     pub async fn forward_during<T>(
         &self,
         requests: &[PeerRequest],
@@ -90,7 +136,7 @@ impl Peers {
             let value = own_part.await?;
             // The send fails if all peers have already answered.
             duration_sender.send(start_time.elapsed()).ok();
-            Ok(value)
+            Ok::<_, ApiError>(value)
         };
         let expiry = async {
             let own_duration: Duration = own_duration.await.unwrap_or_default();
@@ -100,7 +146,19 @@ impl Peers {
         let calls = requests
             .iter()
             .map(|request| self.call_peer(request, expiry.clone()));
-        tokio::try_join!(run_own_part, join_all(calls).map(Ok))
+        let (value, results) = tokio::try_join!(run_own_part, join_all(calls).map(Ok))?;
+        let errors = Vec::from_iter(results.iter().filter_map(|result| result.as_ref().err()));
+        if !errors.is_empty()
+            && errors.iter().all(|&&error| error == PeerError::Overloaded)
+            && !self.has_available_group()
+        {
+            return Err(ApiError::Overloaded {
+                detail: format!(
+                    "fewer than {QUERY_OPERATOR_COUNT} operators have time for a query"
+                ),
+            });
+        }
+        Ok((value, results.into_iter().map(Result::ok).collect()))
     }
 
     /// Tries the operator's gateways in turn until one answers or `expiry` completes.
@@ -108,11 +166,13 @@ impl Peers {
         &self,
         request: &PeerRequest,
         expiry: impl Future<Output = ()> + Clone,
-    ) -> Option<Vec<u8>> {
+    ) -> Result<Vec<u8>, PeerError> {
         let Peer {
             gateways,
             preferred_index,
-        } = self.peers.get(&request.key.operator_key)?;
+            last_refusal,
+        } = (self.peers.get(&request.key.operator_key)).ok_or(PeerError::Other)?;
+        let mut error = PeerError::Other;
         let first_index = preferred_index.load(Ordering::Relaxed);
         // However many gateways of the operator are silent, they delay a call only once.
         let silent_timeout = sleep(self.epoch / SILENT_TIMEOUT_DIVISOR).shared();
@@ -124,9 +184,12 @@ impl Peers {
             };
             let (cause, has_expired) = tokio::select! {
                 result = client.call_with_payload(ANSWER_PEER_METHOD, request, Duration::ZERO) => match result {
-                    Ok(answer) => return Some(answer),
+                    Ok(answer) => return Ok(answer),
                     Err(ApiError::NotFound { .. }) => ("peer_behind", false),
-                    Err(ApiError::Overloaded { .. }) => ("peer_overloaded", false),
+                    Err(ApiError::Overloaded { .. }) => {
+                        error = PeerError::Overloaded;
+                        ("peer_overloaded", false)
+                    }
                     Err(_) => ("peer_failed", false),
                 },
                 () = wait_for_silence => ("peer_silent", false),
@@ -138,7 +201,10 @@ impl Peers {
                 break;
             }
         }
-        None
+        if error == PeerError::Overloaded {
+            last_refusal.record_refusal();
+        }
+        Err(error)
     }
 }
 
@@ -156,6 +222,108 @@ async fn probe_gateway(
         }
         if result.is_ok() {
             sleep(epoch / 2).await;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use shardnote_api::proto::{Payload, tables_server};
+    use shardnote_api::server::{ServerOptions, serve_router};
+    use shardnote_pir::messages::{ManifestId, PeerTask, SealedKey};
+    use shardnote_pir::{Cursor, Scope};
+    use shardnote_protocol::network::NETWORK_FILE_VERSION;
+    use shardnote_protocol::testing::TestNetwork;
+    use tokio::net::TcpListener;
+    use tonic::service::Routes;
+    use tonic::{Request, Response, Status};
+
+    use super::*;
+
+    type Reply = Result<Response<Payload>, Status>;
+
+    struct MockPeer {
+        is_overloaded: bool,
+    }
+
+    #[tonic::async_trait]
+    impl tables_server::Tables for MockPeer {
+        async fn get_manifest(&self, _: Request<Payload>) -> Reply {
+            unreachable!("a peer gets no call of a wallet")
+        }
+
+        async fn query(&self, _: Request<Payload>) -> Reply {
+            unreachable!("a peer gets no call of a wallet")
+        }
+
+        async fn answer_peer(&self, _: Request<Payload>) -> Reply {
+            match self.is_overloaded {
+                true => Err(Status::resource_exhausted("its queue is full")),
+                false => Ok(Response::new(Payload::from_value(&vec![7u8]))),
+            }
+        }
+    }
+
+    /// Returns which of the operators 1 to 3 have answered operator 0.
+    async fn forward_call(
+        operator_count: u8,
+        overloaded_indexes: &[u8],
+    ) -> Result<Vec<bool>, ApiError> {
+        let keys = Vec::from_iter((0..operator_count).map(|i| OperatorKey::from_seed(&[i; 32])));
+        let (mut listeners, mut operators, mut tasks) = (Vec::new(), Vec::new(), JoinSet::new());
+        for (index, key) in keys.iter().enumerate() {
+            listeners.push(TcpListener::bind("127.0.0.1:0").await.unwrap());
+            let url = format!("http://{}", listeners[index].local_addr().unwrap());
+            operators.push(key.to_operator(format!("operator-{index}"), vec![url]));
+        }
+        let network = Network {
+            format_version: NETWORK_FILE_VERSION,
+            gateways: Vec::new(),
+            operators,
+            nodes: Vec::new(),
+            key_changes: Vec::new(),
+            genesis: TestNetwork::new(1, 1, 1).genesis,
+        };
+        for ((listener, key), index) in listeners.into_iter().zip(&keys).zip(0..) {
+            let mut options = ServerOptions::default();
+            crate::config::add_network_options(&mut options, &network, Some(key));
+            let is_overloaded = overloaded_indexes.contains(&index);
+            let routes = Routes::new(tables_server::TablesServer::new(MockPeer { is_overloaded }));
+            tasks.spawn(serve_router(listener, routes.into_axum_router(), options).map(Ok));
+        }
+        let (options, metrics) = (ClientOptions::default(), Arc::default());
+        let mut peers = Peers::start(&network, &keys[0], &options, &metrics, &mut tasks);
+        // No refusal expires on a slow machine.
+        peers.epoch = Duration::from_secs(60);
+        if overloaded_indexes.contains(&0) {
+            peers.record_own_refusal();
+        }
+        let requests = [1, 2, 3].map(|index| PeerRequest {
+            key: SealedKey {
+                operator_key: keys[index].encryption_key().0,
+                ..SealedKey::default()
+            },
+            task: PeerTask::Attest(ManifestId {
+                scope: Scope::Sync(Cursor::FirstLeaf(0)),
+                minted_page_count: 0,
+                window_end: 0,
+                payer_shard: None,
+            }),
+        });
+        let ((), answers) = (peers.forward_during(&requests, 1, async { Ok(()) })).await?;
+        Ok(answers.iter().map(Option::is_some).collect())
+    }
+
+    #[tokio::test]
+    async fn an_overloaded_peer_counts_as_failed_only_if_the_wallet_can_replace_it() {
+        assert_eq!(forward_call(5, &[0]).await, Ok(vec![true; 3]));
+        assert_eq!(forward_call(5, &[2]).await, Ok(vec![true, false, true]));
+        for (operator_count, overloaded_indexes) in [(5, &[1, 2][..]), (5, &[0, 2]), (4, &[2])] {
+            let result = forward_call(operator_count, overloaded_indexes).await;
+            assert!(
+                matches!(result, Err(ApiError::Overloaded { .. })),
+                "operator_count={operator_count} overloaded_indexes={overloaded_indexes:?} result={result:?}"
+            );
         }
     }
 }

@@ -1,125 +1,160 @@
 //! The workers that pass over the tables, and the bounded queue in front of them.
-//!
-//! A pass costs about as much for one job as for 50. So while a pass runs, further jobs of its rows
-//! wait for it, unless they fill a batch. An idle process answers at once, and batches grow with the load.
 
-use std::collections::{BTreeSet, VecDeque};
 use std::num::NonZero;
 use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
 
+use rayon::{ThreadPool, ThreadPoolBuilder};
 use shardnote_api::ApiError;
 use shardnote_api::server::{Priority, ResponseReservation};
-use shardnote_pir::operator::{Job, MAX_BATCH_JOB_COUNT, PassKey, TableError, Tables};
+use shardnote_pir::operator::{Job, JobInfo, PassKey, TableError, Tables};
 use tokio::sync::{Notify, oneshot};
 use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep_until};
 
+use super::admission::{Backlog, BacklogEntry};
+use super::batches::{Batch, BatchQueue, get_pass_interval};
 use super::{Task, convert_error};
 use crate::GatewayRole;
 use crate::process::WorkerContext;
 use crate::queue_share::{Reservation, SharedCapacity};
 
-/// The jobs that wait for a worker or run. A client may hold no more than remain free.
-const MAX_QUEUED_JOB_COUNT: usize = 4096;
+/// Bounds the answers of wallets' calls, and separately of peers' calls. A client may hold no more than
+/// remains free.
+const MAX_ANSWER_BYTES: usize = 512 << 20;
+/// A smaller answer counts as this many bytes.
+const MIN_ANSWER_BYTES: usize = 64 << 10;
+/// A pass over more bytes, which take about 25 ms to read, is divided among the cores.
+const MAX_SERIAL_PASS_BYTES: usize = 256 << 20;
+/// This many jobs cost as much as reading their rows.
+const JOBS_PER_READ: usize = 64;
+/// A pass on one thread can always run beside a divided one.
+const MIN_CONCURRENT_PASS_COUNT: usize = 2;
 
-type ReplySender = oneshot::Sender<Result<Vec<u8>, TableError>>;
-/// The job shares its reservation, because a cancelled request neither dequeues nor stops it.
-type QueuedJob = (Job, (ReplySender, Arc<ResponseReservation>, Reservation));
+/// For whom a job runs. A wallet's job keeps its bytes until the peers have answered, so it takes none
+/// that their jobs need.
+#[derive(Clone, Copy)]
+pub enum JobClass {
+    Entry,
+    Peer,
+}
+
+/// The bytes of one answer, under the limits of its client and of the queue.
+pub struct AnswerReservation {
+    pub response: Arc<ResponseReservation>,
+    _share: Reservation,
+}
+
+struct QueuedJob {
+    reply: oneshot::Sender<Result<Vec<u8>, TableError>>,
+    /// The job shares it, because a cancelled request neither dequeues nor stops it.
+    _reservation: Arc<AnswerReservation>,
+    _backlog_entry: BacklogEntry,
+}
+
+type JobBatches = BatchQueue<Option<PassKey>, (Job, QueuedJob)>;
 
 pub struct JobQueue {
     state: Arc<QueueState>,
-    /// Each job counts as one byte.
-    capacity: SharedCapacity,
+    /// By [`JobClass`].
+    capacities: [SharedCapacity; 2],
+    backlog: Arc<Backlog>,
 }
 
-#[derive(Default)]
 struct QueueState {
-    batches: Mutex<BatchQueue<Option<PassKey>, QueuedJob>>,
-    has_batch: Notify,
-}
-
-/// Groups jobs with equal keys into batches, in the order of their first jobs.
-struct BatchQueue<K, T> {
-    waiting: VecDeque<(K, Vec<T>)>,
-    running_keys: BTreeSet<K>,
-}
-
-impl<K, T> Default for BatchQueue<K, T> {
-    fn default() -> Self {
-        Self {
-            waiting: VecDeque::new(),
-            running_keys: BTreeSet::new(),
-        }
-    }
-}
-
-impl<K: Copy + Ord, T> BatchQueue<K, T> {
-    fn push_job(&mut self, key: K, job: T) {
-        match self.waiting.iter_mut().rfind(|batch| batch.0 == key) {
-            Some((_, jobs)) if jobs.len() < MAX_BATCH_JOB_COUNT => jobs.push(job),
-            _ => self.waiting.push_back((key, vec![job])),
-        }
-    }
-
-    /// Returns the oldest batch that is full, or whose key has no running batch.
-    fn start_batch(&mut self) -> Option<(K, Vec<T>)> {
-        let index = self.waiting.iter().position(|(key, jobs)| {
-            jobs.len() == MAX_BATCH_JOB_COUNT || !self.running_keys.contains(key)
-        })?;
-        self.running_keys.insert(self.waiting[index].0);
-        self.waiting.remove(index)
-    }
-
-    /// Any batch that ends lets the next one start, so no job waits behind a series of full batches.
-    fn finish_batch(&mut self, key: K) {
-        self.running_keys.remove(&key);
-    }
-}
-
-impl QueueState {
-    fn lock_batches(&self) -> MutexGuard<'_, BatchQueue<Option<PassKey>, QueuedJob>> {
-        self.batches.lock().expect("no holder panics")
-    }
+    tables: Arc<Tables>,
+    workers: WorkerContext,
+    pool: ThreadPool,
+    batches: Mutex<JobBatches>,
+    has_changed: Notify,
 }
 
 impl JobQueue {
     pub fn start(
         tables: &Arc<Tables>,
         role: GatewayRole,
+        epoch: Duration,
         workers: &WorkerContext,
         tasks: &mut JoinSet<Task>,
     ) -> Self {
-        let state = Arc::<QueueState>::default();
         let core_count = std::thread::available_parallelism().map_or(1, NonZero::get);
         // With all roles, the other half of the cores follows the chains and forwards transactions.
-        let worker_count = if role == GatewayRole::Sync {
+        let thread_count = if role == GatewayRole::Sync {
             core_count
         } else {
             core_count.div_ceil(2)
         };
-        for _ in 0..worker_count {
-            tasks.spawn(run_worker(tables.clone(), workers.clone(), state.clone()));
-        }
+        let pool = ThreadPoolBuilder::new().thread_name(|_| "passes".into());
+        let state = Arc::new(QueueState {
+            tables: tables.clone(),
+            workers: workers.clone(),
+            pool: (pool.num_threads(thread_count).build()).expect("the process can start threads"),
+            batches: Mutex::default(),
+            has_changed: Notify::new(),
+        });
+        tasks.spawn(start_passes(
+            state.clone(),
+            thread_count.max(MIN_CONCURRENT_PASS_COUNT),
+        ));
         Self {
             state,
-            capacity: SharedCapacity::new(MAX_QUEUED_JOB_COUNT),
+            capacities: [(); 2].map(|()| SharedCapacity::new(MAX_ANSWER_BYTES)),
+            backlog: Backlog::new(epoch),
         }
+    }
+
+    /// Fails if the process has no time for the queries of a further manifest.
+    pub fn admit_manifest(&self, is_first_call: bool) -> Result<(), ApiError> {
+        let probability = (self.backlog).get_refusal_probability(is_first_call, Instant::now());
+        if rand::random_bool(probability) {
+            self.state
+                .workers
+                .metrics
+                .table_failures
+                .count_event("overloaded");
+            return Err(ApiError::Overloaded {
+                detail: "the queries of the running syncs are late".into(),
+            });
+        }
+        Ok(())
+    }
+
+    /// Adds the queue's bytes for an answer of `answer_size` to `response`.
+    pub fn reserve_answer(
+        &self,
+        class: JobClass,
+        answer_size: usize,
+        response: Arc<ResponseReservation>,
+    ) -> Result<Arc<AnswerReservation>, ApiError> {
+        let share = self.capacities[class as usize]
+            .reserve_bytes(response.client_id(), answer_size.max(MIN_ANSWER_BYTES));
+        let share = share.ok_or_else(|| ApiError::Overloaded {
+            detail: format!(
+                "the client's share of the queue's {MAX_ANSWER_BYTES} bytes of answers is full"
+            ),
+        })?;
+        Ok(Arc::new(AnswerReservation {
+            response,
+            _share: share,
+        }))
     }
 
     pub async fn answer_job(
         &self,
-        (job, pass_key): (Job, Option<PassKey>),
-        reservation: &Arc<ResponseReservation>,
+        (job, info): (Job, JobInfo),
+        reservation: &Arc<AnswerReservation>,
     ) -> Result<Vec<u8>, ApiError> {
         let (reply, answer) = oneshot::channel();
-        let refuse_job = || ApiError::Overloaded {
-            detail: format!(
-                "the client's share of the queue of {MAX_QUEUED_JOB_COUNT} queries is full"
-            ),
+        // Spans that are sent whole share a key, and no pass.
+        let byte_count = info.pass_key.map_or(0, |_| info.span_size);
+        let queued_job = QueuedJob {
+            reply,
+            _reservation: reservation.clone(),
+            _backlog_entry: (self.backlog).add_job(Instant::now() + get_pass_interval(byte_count)),
         };
-        let share =
-            (self.capacity.reserve_bytes(reservation.client_id(), 1)).ok_or_else(refuse_job)?;
-        (self.state.lock_batches()).push_job(pass_key, (job, (reply, reservation.clone(), share)));
-        self.state.has_batch.notify_one();
+        if (self.state.lock_batches()).push_job(info.pass_key, byte_count, (job, queued_job)) {
+            self.state.has_changed.notify_one();
+        }
         let answer = answer.await.map_err(|_| ApiError::Unreachable {
             detail: "the gateway is stopping".into(),
         })?;
@@ -127,53 +162,47 @@ impl JobQueue {
     }
 }
 
-async fn run_worker(
-    tables: Arc<Tables>,
-    WorkerContext { scheduler, metrics }: WorkerContext,
-    queue: Arc<QueueState>,
-) -> Task {
-    loop {
-        let Some((key, mut batch)) = queue.lock_batches().start_batch() else {
-            queue.has_batch.notified().await;
-            continue;
-        };
-        // A further batch may be ready for another worker.
-        queue.has_batch.notify_one();
-        batch.retain(|(_, (reply, ..))| !reply.is_closed());
-        let (jobs, replies): (Vec<_>, Vec<_>) = batch.into_iter().unzip();
-        let (tables, metrics) = (tables.clone(), metrics.clone());
-        let run_pass =
-            move || (metrics.table_passes).measure_pass(jobs.len(), || tables.answer_jobs(jobs));
-        let answers = scheduler.run_task(Priority::TablePass, run_pass).await?;
-        queue.lock_batches().finish_batch(key);
-        for ((reply, _reservation, _share), answer) in replies.into_iter().zip(answers) {
+impl QueueState {
+    fn lock_batches(&self) -> MutexGuard<'_, JobBatches> {
+        self.batches.lock().expect("no holder panics")
+    }
+
+    /// Answers the jobs of `batch` whose requests are not cancelled. It blocks.
+    fn run_pass(&self, mut batch: Batch<Option<PassKey>, (Job, QueuedJob)>) {
+        (batch.jobs).retain(|(_, queued_job)| !queued_job.reply.is_closed());
+        let (jobs, queued_jobs): (Vec<_>, Vec<_>) = batch.jobs.into_iter().unzip();
+        let work = batch.byte_count.saturating_mul(JOBS_PER_READ + jobs.len()) / JOBS_PER_READ;
+        let pool = (work > MAX_SERIAL_PASS_BYTES).then_some(&self.pool);
+        let answers = (self.workers.metrics.table_passes)
+            .measure_pass(jobs.len(), || self.tables.answer_jobs_in_pool(pool, jobs));
+        self.lock_batches().finish_batch(batch.key);
+        for (queued_job, answer) in queued_jobs.into_iter().zip(answers) {
             // The client may have cancelled its request.
-            drop(reply.send(answer));
+            drop(queued_job.reply.send(answer));
         }
     }
 }
 
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn jobs_wait_for_the_running_pass_of_their_key_unless_they_fill_a_batch() {
-        let mut queue = BatchQueue::default();
-        let start_batch = |queue: &mut BatchQueue<_, _>| {
-            (queue.start_batch()).map(|(key, jobs): (char, Vec<()>)| (key, jobs.len()))
+/// Starts each batch once it is due and fewer than `max_pass_count` passes run.
+async fn start_passes(queue: Arc<QueueState>, max_pass_count: usize) -> Task {
+    let mut passes = JoinSet::new();
+    loop {
+        let batch = match passes.len() < max_pass_count {
+            true => queue.lock_batches().start_batch(Instant::now()),
+            false => Err(None),
         };
-        queue.push_job('a', ());
-        assert_eq!(start_batch(&mut queue), Some(('a', 1)));
-        ['a', 'b', 'a']
-            .into_iter()
-            .for_each(|key| queue.push_job(key, ()));
-        assert_eq!(start_batch(&mut queue), Some(('b', 1)));
-        assert_eq!(start_batch(&mut queue), None);
-        (0..MAX_BATCH_JOB_COUNT).for_each(|_| queue.push_job('a', ()));
-        assert_eq!(start_batch(&mut queue), Some(('a', MAX_BATCH_JOB_COUNT)));
-        assert_eq!(start_batch(&mut queue), None);
-        queue.finish_batch('a');
-        assert_eq!(start_batch(&mut queue), Some(('a', 2)));
+        match batch {
+            Ok(batch) => {
+                let (queue, scheduler) = (queue.clone(), queue.workers.scheduler.clone());
+                let run_pass = move || queue.run_pass(batch);
+                passes
+                    .spawn(async move { scheduler.run_task(Priority::TablePass, run_pass).await });
+            }
+            Err(due_time) => tokio::select! {
+                () = queue.has_changed.notified() => {}
+                () = sleep_until(due_time.unwrap_or_else(Instant::now)), if due_time.is_some() => {}
+                Some(result) = passes.join_next() => result??,
+            },
+        }
     }
 }

@@ -79,7 +79,7 @@ impl TableService {
         if self.ledger.is_followed(chain) {
             let wait = ShardTip::wait_for_height(&self.ledger, scope.shard, scope.height);
             if timeout(self.catch_up_timeout, wait).await.is_err() {
-                self.metrics.table_failures.count_event("behind");
+                self.workers.metrics.table_failures.count_event("behind");
             }
         }
     }

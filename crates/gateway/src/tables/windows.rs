@@ -1,15 +1,15 @@
 //! Lets one request build the tables of a window, while the others wait without a thread.
 //!
-//! At the peak, a build takes most of an epoch and every sync needs it. If the waiting requests
+//! At the peak, a build takes tens of milliseconds and every sync needs it. If the waiting requests
 //! blocked in the cache, they would hold all permits, and stop the passes and every other build.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 
 use shardnote_api::ApiError;
-use shardnote_api::server::ConnectionQuota;
 use tokio::sync::watch;
 
+use super::caller::Caller;
 use crate::monitoring::WorkloadMetrics;
 
 /// About as many as the cache keeps. A request for an older window blocks in the cache.
@@ -45,11 +45,11 @@ impl WindowBuilds {
         }
     }
 
-    /// Runs `read`, which resolves a manifest with `window_end`, as a read of `quota`. A build starts
+    /// Runs `read`, which resolves a manifest with `window_end`, as a read of `caller`. A build starts
     /// only on a thread, so a client that waits for its own quota delays no other.
     pub async fn run_read<T: Send + 'static>(
         &self,
-        quota: &Arc<ConnectionQuota>,
+        caller: &Caller,
         window_end: u64,
         mut read: impl FnOnce() -> Result<T, ApiError> + Send + 'static,
     ) -> Result<T, ApiError> {
@@ -59,7 +59,7 @@ impl WindowBuilds {
             // The wait cannot fail, because `state` is a sender.
             drop(states.wait_for(|state| *state != BuildState::Running).await);
             let (state, metrics) = (state.clone(), self.metrics.clone());
-            match (quota.run_read(move || try_read(state, &metrics, read))).await? {
+            match (caller.run_read(move || try_read(state, &metrics, read))).await? {
                 Ok(value) => return Ok(value),
                 Err(unused_read) => read = unused_read,
             }

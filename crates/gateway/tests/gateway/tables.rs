@@ -4,10 +4,12 @@ use std::fs;
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
-use shardnote_api::{ApiError, ClientOptions, Limits, TlsFiles};
+use shardnote_api::{
+    ApiError, ClientOptions, Credentials, GatewayClient, Limits, ServerId, TlsFiles,
+};
 use shardnote_pir::messages::{
-    BatchSize, ManifestReply, ManifestRequest, ManifestSubject, PeerRequest, PeerTask, Reply,
-    SealedKey, Shape, Span, TableId,
+    BatchSize, ManifestReply, ManifestRequest, ManifestSubject, PeerRequest, PeerTask,
+    QueryRequest, QueryShares, Reply, SealedKey, Shape, Span, TableId,
 };
 use shardnote_pir::{Capacity, Cursor, Geometry, Method, QueryError, Scope};
 
@@ -242,16 +244,15 @@ async fn serves_with_unusable_urls_in_the_network_file() {
         .await;
 }
 
-#[tokio::test]
-async fn computes_no_answers_beyond_the_buffer_of_a_client_that_does_not_receive() {
-    const MIB: f64 = 1_048_576.0;
-    const REQUEST_COUNT: usize = 24;
-    let operators = OperatorNetwork::start().await;
-    let gateway = operators.entry_gateway();
-    let create_key = |index| SealedKey {
-        operator_key: derive_operator_key(index).encryption_key().0,
+fn create_key(operator_index: usize) -> SealedKey {
+    SealedKey {
+        operator_key: derive_operator_key(operator_index).encryption_key().0,
         encapsulated_key: derive_operator_key(9).encryption_key().0,
-    };
+    }
+}
+
+/// Returns the span of all note rows.
+async fn fetch_span(operators: &OperatorNetwork) -> Span {
     let request = ManifestRequest {
         subject: ManifestSubject::Notes {
             scope: Scope::Sync(Cursor::FirstLeaf(0)),
@@ -260,15 +261,92 @@ async fn computes_no_answers_beyond_the_buffer_of_a_client_that_does_not_receive
         home_shard: SHARD,
         peers: DEFAULT_PEERS.map(create_key),
     };
-    let manifest: Reply<ManifestReply> = (gateway.client)
+    let manifest: Reply<ManifestReply> = (operators.entry_gateway().client)
         .call_with_payload(Method::GetManifest.path(), &request, Duration::ZERO)
         .await
         .unwrap();
-    let span = Span {
+    Span {
         manifest: manifest.unwrap().id,
         table: TableId::Pages,
         span_index: 0,
+    }
+}
+
+/// Returns a client of the gateway at `index` that has the key of operator 0, as its serving process does.
+fn create_operator_client(operators: &OperatorNetwork, index: usize) -> GatewayClient {
+    let options = ClientOptions {
+        credentials: Some(Credentials {
+            key: derive_operator_key(0),
+            server: ServerId::Gateway(derive_operator_key(index).public_key()),
+        }),
+        ..ClientOptions::default()
     };
+    let address = operators.gateways[index].as_ref().unwrap().address;
+    (operators.network).create_client(&format!("http://{address}"), &options)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn relayed_queries_that_wait_for_a_peer_do_not_block_relayed_calls_of_peers() {
+    const METHOD: &str = "/shardnote.v1.Tables/AnswerPeer";
+    /// Their answers exceed the 54 MB of one operator's quota.
+    const REQUEST_COUNT: u64 = 16;
+    let operators = OperatorNetwork::start().await;
+    let (span, shape) = (
+        fetch_span(&operators).await,
+        Shape::Batch(BatchSize::Rows512),
+    );
+    let create_request = |index| PeerRequest {
+        key: create_key(index),
+        task: PeerTask::Answer(span, shape),
+    };
+    // Peer 1 answers operator 0 no further call while these responses are unread.
+    let mut tasks = tokio::task::JoinSet::new();
+    let peer = create_operator_client(&operators, 1);
+    for _ in 0..2 * REQUEST_COUNT {
+        let (peer, request) = (peer.clone(), create_request(1));
+        tasks.spawn(async move {
+            let _response = peer.stream_with_payload::<Vec<u8>>(METHOD, &request).await;
+            std::future::pending().await
+        });
+    }
+    let peer = operators.gateways[1].as_ref().unwrap();
+    wait_until(async || (peer.get_metric("unsent_bytes").await? >= 54e6).then_some(())).await;
+
+    let relay = create_operator_client(&operators, 0);
+    for _ in 0..REQUEST_COUNT {
+        let shares = Some(QueryShares {
+            shape,
+            explicit_share: vec![0; 10 * 256],
+            peers: [1, 1, 1].map(create_key),
+        });
+        let (relay, request) = (relay.clone(), QueryRequest { span, shares });
+        tasks.spawn(async move {
+            (relay.call_with_payload::<Reply<Vec<u8>>>(
+                Method::Query.path(),
+                &request,
+                Duration::ZERO,
+            ))
+            .await
+        });
+    }
+    wait_for_metric(
+        operators.entry_gateway(),
+        "table_queries_total",
+        REQUEST_COUNT,
+    )
+    .await;
+    let answer =
+        (relay.call_with_payload::<Vec<u8>>(METHOD, &create_request(0), Duration::ZERO)).await;
+    assert_eq!(answer.unwrap().len(), 515 * 8192);
+    assert!(tasks.try_join_next().is_none());
+}
+
+#[tokio::test]
+async fn computes_no_answers_beyond_the_buffer_of_a_client_that_does_not_receive() {
+    const MIB: f64 = 1_048_576.0;
+    const REQUEST_COUNT: usize = 24;
+    let operators = OperatorNetwork::start().await;
+    let (gateway, span) = (operators.entry_gateway(), fetch_span(&operators).await);
     // Each answer has 4.22 MB.
     let request = PeerRequest {
         key: create_key(0),

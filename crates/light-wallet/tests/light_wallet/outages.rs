@@ -144,10 +144,10 @@ async fn sync_beside_the_stream_reads_the_blocks_before_the_tail_tables() {
     run_traffic(&world, 70).await;
     world.take_calls();
     assert!(watch_invoice(&phone, &entry, 12).await.is_some());
-    // One sync has a manifest of the minted batches, and one of the others.
+    // One sync has manifests of the empty tree, of the minted batches and of the others.
     assert_eq!(
         count_calls(&world, ["StreamRecords", "GetManifest"]),
-        [1, 2]
+        [1, 3]
     );
 }
 
@@ -223,7 +223,7 @@ async fn wait_on_a_shard_that_mints_nothing_needs_one_stream_and_no_sync() {
 
     // Once the shard has minted the tables that are gone, only a sync reads them.
     watch_new_invoice(&phone, 15, |_, _| world.cut_off_chains(&[])).await;
-    assert!(matches!(count_calls(&world, ["GetManifest"]), [1..=2]));
+    assert!(matches!(count_calls(&world, ["GetManifest"]), [2 | 4]));
 }
 
 #[tokio::test(start_paused = true)]
@@ -236,5 +236,5 @@ async fn expired_streams_cause_a_sync_only_after_a_mint() {
         world.save_income(REMOTE_SHARD, invoice, 50);
     });
     assert!(delay.await.unwrap() < 3 * EPOCH);
-    assert_eq!(count_calls(&world, ["GetManifest"]), [1]);
+    assert_eq!(count_calls(&world, ["GetManifest"]), [2]);
 }

@@ -321,7 +321,7 @@ async fn failover_and_periodic_sync_of_a_wait_show_no_payment() {
     };
     assert_eq!(
         [count_calls("StreamRecords"), count_calls("GetManifest")],
-        [3, 3]
+        [3, 6]
     );
 }
 

@@ -98,9 +98,9 @@ async fn calls_show_no_payment_in_a_tail_of_any_size() {
     let busy_transaction_count = MAX_DOWNLOAD_OUTPUT_COUNT / OUTPUT_COUNT / SHORT_BATCH_COUNT;
     // The batches, the transactions of each, and the expected downloads and manifests.
     for (batch_count, transaction_count, expected_counts) in [
-        (SHORT_BATCH_COUNT, 1, [1, 1, 0]),
-        (SHORT_BATCH_COUNT, busy_transaction_count, [1, 2, 0]),
-        (LONG_BATCH_COUNT, 1, [0, 2, 0]),
+        (SHORT_BATCH_COUNT, 1, [1, 2, 0]),
+        (SHORT_BATCH_COUNT, busy_transaction_count, [1, 3, 0]),
+        (LONG_BATCH_COUNT, 1, [0, 3, 0]),
     ] {
         let world = World::start().await;
         let (paid, unpaid) = (world.create_wallet().await, world.create_wallet().await);
@@ -169,7 +169,7 @@ async fn mint_during_a_sync_changes_none_of_its_tables() {
     };
     let (trace, ()) = tokio::join!(observe_sync(&phone, Behavior::DelayReplies), end_outage);
     assert!(trace.exited_at > 4 * EPOCH);
-    assert_eq!(count_calls(&trace, "GetManifest"), 2);
+    assert_eq!(count_calls(&trace, "GetManifest"), 3);
     assert_eq!(phone.read_history().await.len(), 2);
     assert_eq!(phone.sync_and_verify().await, 105);
 }

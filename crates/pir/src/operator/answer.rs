@@ -2,9 +2,11 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
+use rayon::ThreadPool;
+
 use super::{
     Result, TableError,
-    pass::{Accumulator, accumulate_chunk, start_accumulators},
+    pass::{Accumulator, accumulate_chunk, map_in_pool, start_accumulators},
     runs::PassRuns,
     span_rows::{SpanRows, TableKind},
     tables::Tables,
@@ -35,6 +37,8 @@ pub(super) enum Share {
 /// What a queue needs to know of a valid job.
 pub struct JobInfo {
     pub answer_size: usize,
+    /// The bytes of the rows that the job selects from.
+    pub span_size: usize,
     /// `None` if the job needs no pass.
     pub pass_key: Option<PassKey>,
 }
@@ -63,6 +67,16 @@ impl Job {
 impl Tables {
     /// Returns the answer to each of `jobs`.
     pub fn answer_jobs(&self, jobs: Vec<Job>) -> Vec<Result<Vec<u8>>> {
+        self.answer_jobs_in_pool(None, jobs)
+    }
+
+    /// Like [`Self::answer_jobs`], and divides each pass among the threads of `pool`. Only the calling
+    /// thread loads tables.
+    pub fn answer_jobs_in_pool(
+        &self,
+        pool: Option<&ThreadPool>,
+        jobs: Vec<Job>,
+    ) -> Vec<Result<Vec<u8>>> {
         let mut answers = vec![Ok(Vec::new()); jobs.len()];
         let (mut spans, mut passes) = (BTreeMap::new(), BTreeMap::<_, PassJobs>::new());
         for (job_index, job) in jobs.into_iter().enumerate() {
@@ -82,7 +96,7 @@ impl Tables {
         }
         for (key, jobs) in passes {
             let rows = Vec::from_iter(jobs.keys().flat_map(|span| &spans[span]));
-            self.run_pass(key.stripe_count, &rows, jobs, &mut answers);
+            self.run_pass(pool, key.stripe_count, &rows, jobs, &mut answers);
         }
         self.evict_excess();
         answers
@@ -96,6 +110,7 @@ impl Tables {
     fn check_job(&self, job: &Job, rows: &SpanRows) -> Result<JobInfo> {
         let refuse = |detail| Err(TableError::InvalidRequest(detail));
         let (row_count, row_size) = (rows.row_count(), rows.tables.row_size());
+        let span_size = row_count * row_size;
         let Some((shape, share)) = &job.share else {
             let max_row_count = Shape::Batch(BatchSize::Rows512).answer_row_count();
             if row_count > max_row_count {
@@ -104,7 +119,8 @@ impl Tables {
                 ));
             }
             return Ok(JobInfo {
-                answer_size: row_count * row_size,
+                answer_size: span_size,
+                span_size,
                 pass_key: None,
             });
         };
@@ -126,6 +142,7 @@ impl Tables {
         let end_row = rows.tables.first_row + rows.rows.end;
         Ok(JobInfo {
             answer_size: shape.answer_row_count() * row_size,
+            span_size,
             pass_key: Some(PassKey {
                 kind: rows.kind,
                 stripe_count,
@@ -138,35 +155,38 @@ impl Tables {
     /// `spans` are the rows of the keys of `jobs`.
     fn run_pass(
         &self,
+        pool: Option<&ThreadPool>,
         stripe_count: usize,
         spans: &[&SpanRows],
         jobs: PassJobs,
         answers: &mut [Result<Vec<u8>>],
     ) {
         let (runs, run_indexes) = PassRuns::new(spans, stripe_count);
-        let mut waiting = VecDeque::new();
-        for (((span, jobs), rows), run_indexes) in jobs.into_iter().zip(spans).zip(run_indexes) {
+        let jobs = (jobs.into_iter().enumerate()).flat_map(|(span_index, (span, jobs))| {
+            jobs.into_iter().map(move |job| (span_index, span, job))
+        });
+        let accumulators = map_in_pool(pool, jobs.collect(), |(span_index, span, job)| {
+            let ((job_index, shape, share), rows) = (job, spans[span_index]);
             let (digest, layout) = (rows.manifest_digest, rows.get_layout(stripe_count));
-            waiting.extend(jobs.into_iter().map(|(job_index, shape, share)| {
-                let (words, mask_key) = match share {
-                    Share::Explicit(words) => (words, None),
-                    Share::Keyed(key) => (
-                        key.expand_selections(digest, &layout, span, shape),
-                        Some((key, digest)),
-                    ),
-                };
-                let selections = runs.move_selections(&words, &run_indexes);
-                Accumulator::new(job_index, span, shape, selections, mask_key)
-            }));
-        }
+            let (words, mask_key) = match share {
+                Share::Explicit(words) => (words, None),
+                Share::Keyed(key) => (
+                    key.expand_selections(digest, &layout, span, shape),
+                    Some((key, digest)),
+                ),
+            };
+            let selections = runs.move_selections(&words, &run_indexes[span_index]);
+            Accumulator::new(job_index, span, shape, selections, mask_key)
+        });
+        let mut waiting = VecDeque::from(accumulators);
         while !waiting.is_empty() {
-            let mut started = start_accumulators(&mut waiting, spans[0].tables.row_size());
+            let started = start_accumulators(&mut waiting, spans[0].tables.row_size());
             let result = runs.visit_chunks(self, |first_word, chunk| {
-                accumulate_chunk(stripe_count, first_word, chunk, &mut started);
+                accumulate_chunk(pool, stripe_count, first_word, chunk, &started);
             });
-            for accumulator in started {
-                let answer = &mut answers[accumulator.job_index];
-                *answer = result.clone().map(|()| accumulator.finish());
+            let finish = |job: Accumulator| (job.job_index, result.clone().map(|()| job.finish()));
+            for (job_index, answer) in map_in_pool(pool, started, finish) {
+                answers[job_index] = answer;
             }
         }
     }

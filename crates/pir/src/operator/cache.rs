@@ -16,6 +16,8 @@ use super::{
 
 /// The memory of an entry besides its value's heap data.
 const ENTRY_OVERHEAD_BYTES: usize = 256;
+/// A full cache gives new entries the rest, in which pages and windows must last until syncs read them.
+const HOT_FRACTION: f64 = 0.75;
 const TYPICAL_ENTRY_BYTES: u64 = 1 << 20;
 const MAX_ESTIMATED_ENTRY_COUNT: u64 = 1 << 16;
 /// Each seal supersedes about 4 entries. Without this limit they would fill the whole cache.
@@ -112,6 +114,7 @@ impl TableCache {
         let options = OptionsBuilder::new()
             .shards(1)
             .weight_capacity(max_bytes)
+            .hot_allocation(HOT_FRACTION)
             .estimated_items_capacity(entry_count as usize)
             .build()
             .expect("both required options are set");
@@ -135,6 +138,10 @@ impl TableCache {
 
     pub fn byte_count(&self) -> u64 {
         self.entries.weight()
+    }
+
+    pub fn max_byte_count(&self) -> u64 {
+        self.entries.capacity()
     }
 
     /// Tells whether the limit is large enough for several values of `byte_count` bytes.

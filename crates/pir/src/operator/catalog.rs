@@ -1,6 +1,6 @@
 //! What stays in memory of the complete pages: their roots, and which tag tables cover them.
 
-use std::ops::{Range, RangeInclusive};
+use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use shardnote_protocol::{
@@ -17,6 +17,9 @@ use crate::{geometry::Geometry, manifest::PageInfo};
 const CLOSING_DELAY_EPOCHS: u64 = 300;
 /// A tag table closes early with this many outputs, which bounds the memory that building it takes.
 const MAX_TAG_TABLE_OUTPUT_COUNT: u64 = 1 << 26;
+/// Manifests list a day's new main table after `rebuild_output_count` divided by this many further
+/// outputs. At the peak that leaves 7 s or more to build it.
+const LISTING_DELAY_DIVISOR: u32 = 4;
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(super) struct PageSummary {
@@ -46,9 +49,17 @@ struct OpenDay {
     day: u64,
     first_page: u64,
     output_count: u64,
-    /// The page count and the output count when the day's main table was last rebuilt.
-    rebuilt_page_count: u64,
-    rebuilt_output_count: u64,
+    /// The end of the day's newest main table.
+    rebuilt_end: TableEnd,
+    /// The end of the main table that manifests list.
+    listed_end: TableEnd,
+}
+
+#[derive(Clone, Copy)]
+struct TableEnd {
+    page_count: u64,
+    /// Counts the outputs of one day.
+    output_count: u64,
 }
 
 struct CatalogPage {
@@ -107,6 +118,10 @@ impl Catalog {
     pub fn append_page(&mut self, summary: PageSummary) {
         let page_index = self.page_count();
         let mut open_days = self.list_open_days(page_index).to_vec();
+        let empty_end = TableEnd {
+            page_count: page_index,
+            output_count: 0,
+        };
         for &(day, output_count) in &summary.day_output_counts {
             match open_days.iter_mut().find(|open_day| open_day.day == day) {
                 Some(open_day) => open_day.output_count += output_count,
@@ -114,8 +129,8 @@ impl Catalog {
                     day,
                     first_page: page_index,
                     output_count,
-                    rebuilt_page_count: page_index,
-                    rebuilt_output_count: 0,
+                    rebuilt_end: empty_end,
+                    listed_end: empty_end,
                 }),
             }
         }
@@ -125,10 +140,16 @@ impl Catalog {
             get_tag_period(end_ms.saturating_sub(CLOSING_DELAY_EPOCHS * self.epoch_ms))
                 ..=get_tag_period(end_ms) + 1;
         open_days.retain_mut(|open_day| {
-            let new_output_count = open_day.output_count - open_day.rebuilt_output_count;
-            if new_output_count >= self.geometry.rebuild_output_count.into() {
-                open_day.rebuilt_page_count = page_index + 1;
-                open_day.rebuilt_output_count = open_day.output_count;
+            let new_output_count = open_day.output_count - open_day.rebuilt_end.output_count;
+            let rebuild_output_count = self.geometry.rebuild_output_count;
+            if new_output_count >= (rebuild_output_count / LISTING_DELAY_DIVISOR).into() {
+                open_day.listed_end = open_day.rebuilt_end;
+            }
+            if new_output_count >= rebuild_output_count.into() {
+                open_day.rebuilt_end = TableEnd {
+                    page_count: page_index + 1,
+                    output_count: open_day.output_count,
+                };
             }
             let is_closed = !current_days.contains(&open_day.day)
                 || open_day.output_count >= MAX_TAG_TABLE_OUTPUT_COUNT;
@@ -148,16 +169,6 @@ impl Catalog {
         });
     }
 
-    /// Returns the start of the run of pages before `end_page` that all end within `times_ms`.
-    /// The times of old pages can decrease, so this cannot be a binary search.
-    pub fn find_first_page_within(&self, times_ms: RangeInclusive<u64>, end_page: u64) -> u64 {
-        let pages = self.pages[..end_page as usize].iter().rev();
-        end_page
-            - pages
-                .take_while(|page| times_ms.contains(&page.summary.end_time_ms))
-                .count() as u64
-    }
-
     /// Returns the tag tables that the pages at `page_indexes` closed.
     pub fn list_closed_tables(&self, page_indexes: Range<u64>) -> &[TagRange] {
         let count_tables = |page_count: u64| {
@@ -172,22 +183,32 @@ impl Catalog {
     pub fn list_open_tables(&self, page_count: u64) -> Vec<TagRange> {
         let mut tables = Vec::new();
         for open_day in self.list_open_days(page_count) {
-            let create_range = |pages: Range<u64>| TagRange {
-                day: Some(open_day.day),
-                first_page: pages.start,
-                end: pages.end * self.geometry.page_size(),
-                is_closed: false,
-            };
-            if open_day.rebuilt_output_count > 0 {
-                tables.push(create_range(
-                    open_day.first_page..open_day.rebuilt_page_count,
-                ));
+            let end = open_day.listed_end;
+            if end.output_count > 0 {
+                tables.push(self.create_range(open_day, open_day.first_page..end.page_count));
             }
-            if open_day.output_count > open_day.rebuilt_output_count {
-                tables.push(create_range(open_day.rebuilt_page_count..page_count));
+            if open_day.output_count > end.output_count {
+                tables.push(self.create_range(open_day, end.page_count..page_count));
             }
         }
         tables
+    }
+
+    /// Returns the newest main table of each open day, which manifests list now or soon.
+    pub fn list_newest_main_tables(&self) -> Vec<TagRange> {
+        let open_days = self.list_open_days(self.page_count()).iter();
+        (open_days.filter(|day| day.rebuilt_end.output_count > 0))
+            .map(|day| self.create_range(day, day.first_page..day.rebuilt_end.page_count))
+            .collect()
+    }
+
+    fn create_range(&self, open_day: &OpenDay, pages: Range<u64>) -> TagRange {
+        TagRange {
+            day: Some(open_day.day),
+            first_page: pages.start,
+            end: pages.end * self.geometry.page_size(),
+            is_closed: false,
+        }
     }
 
     /// Returns the nodes that connect `page_indexes` to the root above the first `page_count` pages.

@@ -6,7 +6,6 @@ use std::ops::Range;
 use super::{
     Result, TableError,
     catalog::{Catalog, TagRange},
-    seals::WINDOW_EPOCHS,
     tables::{State, Tables},
 };
 use crate::manifest::{Cursor, ManifestContents, ManifestId, PageInfo, Scope, TagTable};
@@ -221,24 +220,14 @@ impl Tables {
         }
     }
 
+    /// A window covers the page of its last leaf. The tables of days cover all complete pages.
     fn get_window_range(&self, state: &State, window_end: u64) -> Result<TagRange> {
-        let mut first_page = 0;
-        if window_end > 0 {
-            let seal = state
-                .seals
-                .find_seal(window_end)
-                .ok_or(TableError::UnknownWindow { window_end })?;
-            let start_ms = seal
-                .time_ms
-                .saturating_sub(WINDOW_EPOCHS * self.genesis.timing.epoch_ms);
-            let last_page = (window_end - 1) / self.geometry.page_size();
-            first_page = state
-                .catalog
-                .find_first_page_within(start_ms..=seal.time_ms, last_page);
+        if window_end > 0 && state.seals.find_seal(window_end).is_none() {
+            return Err(TableError::UnknownWindow { window_end });
         }
         Ok(TagRange {
             day: None,
-            first_page,
+            first_page: window_end.saturating_sub(1) / self.geometry.page_size(),
             end: window_end,
             is_closed: false,
         })

@@ -1,10 +1,12 @@
 //! Multiplies rows with the selections of many jobs at once.
 //!
-//! A pass completes one stripe of a chunk before the next, so that the stripe's sums stay in the CPU's
-//! caches. After each *band* of stripes it adds their sums to the answers, and reuses their memory.
+//! A pass is divided into *bands* of stripes, which threads compute independently. A thread completes
+//! one *slab* of columns of a band before the next, so that its sums stay in the CPU's caches, and then
+//! adds them to the answers.
 
-use std::{collections::VecDeque, iter::repeat_n, ops::Range};
+use std::{collections::VecDeque, ops::Range, sync::Mutex};
 
+use rayon::{ThreadPool, prelude::*};
 use shardnote_protocol::digest::Digest;
 
 use super::{
@@ -15,14 +17,18 @@ use crate::{
     messages::Span,
     query_key::QueryKey,
     shape::{Shape, WORD_RUN_COUNT},
+    table::xor_into,
 };
 
-/// Bounds the working memory of a pass. It holds 256 queries for 16 note rows of a full span.
-const MAX_PASS_BYTES: usize = 176 << 20;
+/// Bounds the answers and selections of a pass. It holds 256 queries for 16 note rows of a full span.
+const MAX_PASS_BYTES: usize = 112 << 20;
 /// Every batch query has an even number of selections, so the sums of a band fill whole words of coefficients.
 const BAND_STRIPE_COUNT: usize = WORD_RUN_COUNT / 2;
-
 const BLOCK_WORD_COUNT: usize = BLOCK_ROW_COUNT / WORD_RUN_COUNT;
+/// The sums of one stripe and slab have about this many bytes, which fit an L2 cache.
+const STRIPE_SUM_BYTES: usize = 256 << 10;
+/// The width of a slab is a multiple of this. Shorter reads waste memory bandwidth.
+const MIN_SLAB_WIDTH: usize = 1024;
 
 /// A job during its pass.
 pub(super) struct Accumulator {
@@ -32,13 +38,23 @@ pub(super) struct Accumulator {
     /// With the digest of the manifest.
     mask_key: Option<(QueryKey, Digest)>,
     selections: Selections,
-    /// The sums of the current band, which are the answer of a plain query. Empty until the pass starts.
-    sums: Vec<u8>,
-    /// The answer of a batch query.
-    equations: Vec<u8>,
+    /// Empty until the pass starts.
+    answer: Mutex<Vec<u8>>,
 }
 
-/// Takes the first of `waiting` and allocates their sums, until these reach [`MAX_PASS_BYTES`].
+/// Applies `task` to each of `items`, in `pool` or else on this thread. `task` must not block.
+pub(super) fn map_in_pool<T: Send, U: Send>(
+    pool: Option<&ThreadPool>,
+    items: Vec<T>,
+    task: impl Fn(T) -> U + Send + Sync,
+) -> Vec<U> {
+    match pool {
+        Some(pool) => pool.install(|| items.into_par_iter().with_max_len(1).map(task).collect()),
+        None => items.into_iter().map(task).collect(),
+    }
+}
+
+/// Takes the first of `waiting` and allocates their answers, until these reach [`MAX_PASS_BYTES`].
 pub(super) fn start_accumulators(
     waiting: &mut VecDeque<Accumulator>,
     row_size: usize,
@@ -47,15 +63,9 @@ pub(super) fn start_accumulators(
     while byte_count < MAX_PASS_BYTES
         && let Some(mut accumulator) = waiting.pop_front()
     {
-        let shape = accumulator.shape;
-        let band_stripe_count = shape.stripe_count().min(BAND_STRIPE_COUNT);
-        accumulator.sums = vec![0; band_stripe_count * shape.selection_count() * row_size];
-        if matches!(shape, Shape::Batch(_)) {
-            accumulator.equations = vec![0; shape.answer_row_count() * row_size];
-        }
-        byte_count += accumulator.sums.len()
-            + accumulator.equations.len()
-            + size_of_val(&accumulator.selections.words[..]);
+        let answer_size = accumulator.shape.answer_row_count() * row_size;
+        accumulator.answer = Mutex::new(vec![0; answer_size]);
+        byte_count += answer_size + size_of_val(&accumulator.selections.words[..]);
         started.push(accumulator);
     }
     started
@@ -63,37 +73,79 @@ pub(super) fn start_accumulators(
 
 /// Adds `chunk`, whose runs start at the word `first_word` of the pass, to `accumulators`.
 pub(super) fn accumulate_chunk(
+    pool: Option<&ThreadPool>,
     stripe_count: usize,
     first_word: usize,
     chunk: &[Run],
-    accumulators: &mut [Accumulator],
+    accumulators: &[Accumulator],
 ) {
-    let row_size = chunk[0].rows[0].len();
-    for stripe in 0..stripe_count {
-        let blocks = chunk.chunks(BLOCK_ROW_COUNT);
-        for (runs, first_word) in blocks.zip((first_word..).step_by(BLOCK_WORD_COUNT)) {
-            let block = runs.iter().map(|run| {
-                let offset = (stripe + stripe_count - run.rotation) % stripe_count;
-                run.rows.get(offset).copied().unwrap_or_default()
-            });
-            let words = first_word..first_word + runs.len().div_ceil(WORD_RUN_COUNT);
-            let sums = (accumulators.iter_mut())
-                .flat_map(|job| job.list_sums(row_size, words.clone(), stripe));
-            accumulate_rows(&Vec::from_iter(block), &mut Vec::from_iter(sums));
+    let bands = (0..stripe_count).step_by(BAND_STRIPE_COUNT);
+    map_in_pool(pool, bands.collect(), |first_stripe| {
+        let stripes = first_stripe..stripe_count.min(first_stripe + BAND_STRIPE_COUNT);
+        // By stripe and run. The rows of one run are adjacent, so its loop is the outer one.
+        let mut rows: Vec<&[u8]> = vec![&[]; stripes.len() * chunk.len()];
+        for (run_index, run) in chunk.iter().enumerate() {
+            for (stripe_offset, stripe) in stripes.clone().enumerate() {
+                rows[stripe_offset * chunk.len() + run_index] =
+                    run.get_row((stripe + stripe_count - run.rotation) % stripe_count);
+            }
         }
-        if (stripe + 1) % BAND_STRIPE_COUNT == 0 {
-            (accumulators.iter_mut())
-                .for_each(|job| job.combine_band(stripe / BAND_STRIPE_COUNT, row_size));
+        accumulate_band(stripes, first_word, &rows, chunk[0].row_size, accumulators);
+    });
+}
+
+/// `rows` are those of `stripes`, by stripe and run.
+fn accumulate_band(
+    stripes: Range<usize>,
+    first_word: usize,
+    rows: &[&[u8]],
+    row_size: usize,
+    accumulators: &[Accumulator],
+) {
+    let selection_count: usize = (accumulators.iter().map(Accumulator::selection_count)).sum();
+    let slab_width = (STRIPE_SUM_BYTES / selection_count + 1).next_multiple_of(MIN_SLAB_WIDTH);
+    // By stripe, job and selection.
+    let mut sums = Vec::new();
+    for first_column in (0..row_size).step_by(slab_width) {
+        let columns = first_column..row_size.min(first_column + slab_width);
+        let stripe_size = selection_count * columns.len();
+        sums.clear();
+        for (stripe, rows) in stripes.clone().zip(rows.chunks(rows.len() / stripes.len())) {
+            let stripe_offset = sums.len();
+            sums.resize(stripe_offset + stripe_size, 0);
+            let blocks = rows.chunks(BLOCK_ROW_COUNT);
+            for (rows, first_word) in blocks.zip((first_word..).step_by(BLOCK_WORD_COUNT)) {
+                let words = first_word..first_word + rows.len().div_ceil(WORD_RUN_COUNT);
+                let selections = (accumulators.iter())
+                    .flat_map(|job| job.list_selections(words.clone(), stripe));
+                let mut block_sums = Vec::with_capacity(selection_count);
+                for (selection, sum) in
+                    selections.zip(sums[stripe_offset..].chunks_mut(columns.len()))
+                {
+                    block_sums.extend(selection.map(|selection| RowSum { selection, sum }));
+                }
+                let rows = (rows.iter()).map(|row| row.get(columns.clone()).unwrap_or_default());
+                accumulate_rows(&Vec::from_iter(rows), &mut block_sums);
+            }
+        }
+        let mut job_offset = 0;
+        for job in accumulators {
+            let job_bytes = job_offset..job_offset + job.selection_count() * columns.len();
+            let job_sums = (sums.chunks(stripe_size))
+                .flat_map(|sums| sums[job_bytes.clone()].chunks(columns.len()));
+            job.add_sums(stripes.start, &Vec::from_iter(job_sums), &columns, row_size);
+            job_offset = job_bytes.end;
         }
     }
 }
 
-fn create_row_sum<'a>(words: impl IntoIterator<Item = &'a u32>, sum: &'a mut [u8]) -> RowSum<'a> {
+/// `words` start at `first_index` of the block's words.
+fn create_selection(first_index: usize, words: &[u32]) -> BlockSelection {
     let mut selection: BlockSelection = [0; _];
-    for (bytes, word) in selection.as_chunks_mut().0.iter_mut().zip(words) {
+    for (bytes, word) in (selection.as_chunks_mut().0[first_index..].iter_mut()).zip(words) {
         *bytes = word.to_le_bytes();
     }
-    RowSum { selection, sum }
+    selection
 }
 
 impl Accumulator {
@@ -110,57 +162,61 @@ impl Accumulator {
             shape,
             mask_key,
             selections,
-            sums: Vec::new(),
-            equations: Vec::new(),
+            answer: Mutex::default(),
         }
     }
 
-    /// Returns the sums of `stripe`, each with its selection of the runs of the pass's `block_words`.
-    /// Returns none if the job has no run there.
-    fn list_sums(
-        &mut self,
-        row_size: usize,
+    fn selection_count(&self) -> usize {
+        self.shape.selection_count()
+    }
+
+    /// Returns each selection of `stripe` among the runs of the pass's `block_words`, or `None` for each if
+    /// the job has no run there.
+    fn list_selections(
+        &self,
         block_words: Range<usize>,
         stripe: usize,
-    ) -> impl Iterator<Item = RowSum<'_>> {
-        let (stripe_count, own_words) = (self.shape.stripe_count(), &self.selections.word_indexes);
-        let shared_words =
-            block_words.start.max(own_words.start)..block_words.end.min(own_words.end);
-        let sums = (self.sums.chunks_mut(row_size))
-            .skip(stripe % BAND_STRIPE_COUNT * self.shape.selection_count());
-        let selections = (self.selections.words.chunks(own_words.len() * stripe_count)).take(
-            if shared_words.is_empty() {
-                0
-            } else {
-                usize::MAX
-            },
+    ) -> impl Iterator<Item = Option<BlockSelection>> {
+        let own_words = &self.selections.word_indexes;
+        let (start, end) = (
+            block_words.start.max(own_words.start),
+            block_words.end.min(own_words.end),
         );
-        selections.zip(sums).map(move |(words, sum)| {
-            let words =
-                words[(shared_words.start - own_words.start) * stripe_count + stripe..].iter();
-            let zeros = repeat_n(&0, shared_words.start - block_words.start);
-            create_row_sum(zeros.chain(words.step_by(stripe_count)), sum)
+        let stripe_size = self.selection_count() * own_words.len();
+        let selections =
+            self.selections.words[stripe * stripe_size..][..stripe_size].chunks(own_words.len());
+        selections.map(move |words| {
+            (start < end).then(|| {
+                let words = &words[start - own_words.start..end - own_words.start];
+                create_selection(start - block_words.start, words)
+            })
         })
     }
 
-    /// Adds the XOR combinations of the band's sums to the answer of a batch query, and clears the sums.
-    fn combine_band(&mut self, band_index: usize, row_size: usize) {
+    /// Adds the `sums` of the band from `first_stripe` to `columns` of the answer. A batch query gets their
+    /// XOR combinations.
+    fn add_sums(
+        &self,
+        first_stripe: usize,
+        sums: &[&[u8]],
+        columns: &Range<usize>,
+        row_size: usize,
+    ) {
+        let mut answer = self.answer.lock().expect("no holder panics");
+        let targets = (answer.chunks_mut(row_size)).map(|row| &mut row[columns.clone()]);
         let Shape::Batch(size) = self.shape else {
-            return;
+            return (targets.zip(sums)).for_each(|(target, sum)| xor_into(target, sum));
         };
-        let rows = Vec::from_iter(self.sums.chunks(row_size));
-        let first_word = band_index * rows.len() / WORD_RUN_COUNT;
-        let equations = (size.get_coefficients().iter()).zip(self.equations.chunks_mut(row_size));
-        let equations = equations.map(|(words, sum)| create_row_sum(&words[first_word..], sum));
-        accumulate_rows(&rows, &mut Vec::from_iter(equations));
-        self.sums.fill(0);
+        let first_word = first_stripe * self.selection_count() / WORD_RUN_COUNT;
+        let equations = (size.get_coefficients().iter().zip(targets)).map(|(words, sum)| RowSum {
+            selection: create_selection(0, &words[first_word..][..sums.len() / WORD_RUN_COUNT]),
+            sum,
+        });
+        accumulate_rows(sums, &mut Vec::from_iter(equations));
     }
 
     pub fn finish(self) -> Vec<u8> {
-        let mut answer = match self.shape {
-            Shape::Plain { .. } => self.sums,
-            Shape::Batch(_) => self.equations,
-        };
+        let mut answer = self.answer.into_inner().expect("no holder panics");
         if let Some((key, manifest_digest)) = self.mask_key {
             key.apply_mask(manifest_digest, self.span, self.shape, &mut answer);
         }

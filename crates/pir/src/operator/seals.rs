@@ -4,13 +4,14 @@ use std::collections::VecDeque;
 
 use super::source::SealedEpoch;
 
-/// A window covers the pages of this many epochs.
-pub(super) const WINDOW_EPOCHS: u64 = 30;
 /// A window stays available for this many epochs after the next seal, so that a slow sync can end.
 const RETENTION_EPOCHS: u64 = 900;
-/// With more outputs in [`WINDOW_EPOCHS`], entry gateways offer one window for each epoch's
+/// With more outputs in [`LOAD_EPOCHS`], entry gateways offer [`WINDOWS_PER_EPOCH`] windows in each epoch's
 /// duration instead of one for each seal, because every window rebuilds the open page.
 const MAX_UNPACED_OUTPUT_COUNT: u64 = 1 << 14;
+const LOAD_EPOCHS: u64 = 30;
+/// The most windows that an entry gateway offers in an epoch's duration under load.
+pub const WINDOWS_PER_EPOCH: u32 = 3;
 
 #[derive(Clone, Copy)]
 pub(super) struct Seal {
@@ -47,18 +48,20 @@ impl Seals {
             .map(|(_, outputs)| outputs.len() as u64)
             .sum();
         let is_recent =
-            |seal: &&Seal| seal.time_ms.abs_diff(epoch.time_ms) <= WINDOW_EPOCHS * self.epoch_ms;
+            |seal: &&Seal| seal.time_ms.abs_diff(epoch.time_ms) <= LOAD_EPOCHS * self.epoch_ms;
         let recent_seals = self.seals.iter().rev().take_while(is_recent);
         let is_paced =
             recent_seals.map(|seal| seal.output_count).sum::<u64>() > MAX_UNPACED_OUTPUT_COUNT;
-        let previous_interval = self.seals.back().map(|seal| seal.time_ms / self.epoch_ms);
+        let get_interval =
+            |time_ms: u64| time_ms / self.epoch_ms.div_ceil(WINDOWS_PER_EPOCH.into());
+        let previous_interval = self.seals.back().map(|seal| get_interval(seal.time_ms));
         self.seals.push_back(Seal {
             epoch: epoch.epoch,
             time_ms: epoch.time_ms,
             first_position: epoch.first_position(),
             leaf_count: epoch.leaf_count,
             output_count,
-            is_offered: !is_paced || previous_interval != Some(epoch.time_ms / self.epoch_ms),
+            is_offered: !is_paced || previous_interval != Some(get_interval(epoch.time_ms)),
         });
     }
 

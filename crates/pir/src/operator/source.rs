@@ -2,12 +2,17 @@
 
 use rayon::prelude::*;
 use shardnote_protocol::{
-    chain::ShardId, compact::CompactEpoch, encryption::CompactOutput, field::FieldElement,
-    settlement::Decision, tag::LookupKey,
+    chain::ShardId,
+    compact::CompactEpoch,
+    encryption::CompactOutput,
+    field::FieldElement,
+    settlement::Decision,
+    tag::LookupKey,
+    tree::{ARITY, BATCH_TREE_DEPTH, BatchTree},
 };
 
 use super::{Result, TailSource};
-use crate::{note_row::BatchInfo, range_tree::RangeTree, table::PayerCiphertext};
+use crate::{note_row::BatchInfo, table::PayerCiphertext};
 
 /// A finalized root block with the outputs that it decided.
 #[derive(Clone, Debug)]
@@ -21,6 +26,8 @@ pub struct SealedEpoch {
     pub batches: Vec<(Decision, Vec<CompactOutput>)>,
     /// For each batch, the lookup key of each output. With `None`, the tables recover them.
     pub lookup_keys: Option<Vec<Vec<Option<LookupKey>>>>,
+    /// By batch, the tree that the caller has hashed from its outputs. The tables hash the missing ones.
+    pub batch_trees: Vec<Option<BatchTree>>,
 }
 
 /// The archive of a gateway. Both methods may block, but do not wait for missing blocks.
@@ -49,7 +56,7 @@ pub(super) struct PreparedBatch {
     pub info: BatchInfo,
     pub outputs: Vec<CompactOutput>,
     pub lookup_keys: Vec<Option<LookupKey>>,
-    pub tree: RangeTree,
+    pub tree: BatchTree,
 }
 
 impl From<CompactEpoch> for SealedEpoch {
@@ -60,6 +67,7 @@ impl From<CompactEpoch> for SealedEpoch {
             leaf_count: epoch.header.seal().map_or(0, |seal| seal.leaf_count),
             batches: epoch.decisions.into_iter().zip(epoch.outputs).collect(),
             lookup_keys: None,
+            batch_trees: Vec::new(),
         }
     }
 }
@@ -70,23 +78,21 @@ impl SealedEpoch {
     }
 
     /// Hashes the batches and recovers their lookup keys.
-    pub(super) fn prepare_leaves(self) -> Vec<PreparedLeaf> {
-        let prepare_leaf = |(index, (decision, outputs)): (usize, (Decision, _))| PreparedLeaf {
-            hash: decision.leaf().compute_hash(),
-            epoch: self.epoch,
-            seal_time_ms: self.time_ms,
-            batch: PreparedBatch::new(
-                &decision,
-                self.epoch,
-                outputs,
-                self.lookup_keys.as_ref().map(|keys| &keys[index][..]),
-            ),
-        };
-        self.batches
-            .into_par_iter()
+    pub(super) fn prepare_leaves(mut self) -> Vec<PreparedLeaf> {
+        self.batch_trees.resize(self.batches.len(), None);
+        let batches = self.batches.into_par_iter().zip(self.batch_trees);
+        let leaves = batches
             .enumerate()
-            .map(prepare_leaf)
-            .collect()
+            .map(|(index, ((decision, outputs), tree))| {
+                let lookup_keys = self.lookup_keys.as_ref().map(|keys| &keys[index][..]);
+                PreparedLeaf {
+                    hash: decision.leaf().compute_hash(),
+                    epoch: self.epoch,
+                    seal_time_ms: self.time_ms,
+                    batch: PreparedBatch::new(&decision, self.epoch, outputs, lookup_keys, tree),
+                }
+            });
+        leaves.collect()
     }
 }
 
@@ -98,13 +104,17 @@ impl PreparedBatch {
         epoch: u64,
         outputs: Vec<CompactOutput>,
         lookup_keys: Option<&[Option<LookupKey>]>,
+        tree: Option<BatchTree>,
     ) -> Option<Self> {
-        if !outputs.iter().all(CompactOutput::has_signed_tag) {
+        if !(1..=ARITY.pow(BATCH_TREE_DEPTH as u32)).contains(&outputs.len())
+            || !outputs.iter().all(CompactOutput::has_signed_tag)
+        {
             return None;
         }
         let info = BatchInfo::from_decision(decision, epoch, outputs.len().try_into().ok()?);
-        let tree = info.build_tree(0, &outputs, &[])?;
-        (tree.root == decision.batch.contents.root).then(|| Self {
+        let list_commitments = || outputs.iter().map(|output| output.commitment).collect();
+        let tree = tree.unwrap_or_else(|| BatchTree::new(list_commitments()));
+        (tree.root() == decision.batch.contents.root).then(|| Self {
             info,
             lookup_keys: match lookup_keys {
                 Some(keys) => keys.to_vec(),
@@ -122,7 +132,7 @@ impl PreparedBatch {
 impl PreparedLeaf {
     /// Returns an upper bound on the leaf's memory.
     pub fn estimate_byte_count(&self) -> usize {
-        /// The 7 groups and allocations of the smallest batch tree.
+        /// The 8 nodes and allocations of the smallest batch tree.
         const TREE_BYTE_COUNT: usize = 1536;
         let output_size = size_of::<(CompactOutput, Option<LookupKey>, [FieldElement; 2])>();
         let batch_size =

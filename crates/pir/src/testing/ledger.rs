@@ -113,6 +113,7 @@ impl SyntheticLedger {
         self.epoch += 1;
         self.operators.append_epoch(SealedEpoch {
             lookup_keys,
+            batch_trees: Vec::new(),
             epoch: self.epoch,
             time_ms,
             leaf_count: self.frontier.leaf_count(),

@@ -4,7 +4,7 @@ use rand::RngExt;
 use shardnote_pir::{
     Call, Capacity, Cursor, Exchange, Geometry, ManifestExchange, Method, QueryError, Scope,
     messages::{ManifestId, QueryRequest, Shape, TableId},
-    operator::TableError,
+    operator::{TableError, WINDOWS_PER_EPOCH},
     testing::Fault,
 };
 use shardnote_protocol::{
@@ -312,16 +312,16 @@ fn a_window_expires_and_a_lagging_shard_gets_the_newest_one() {
 }
 
 #[test]
-fn under_load_one_window_is_offered_for_each_epoch_duration() {
+fn under_load_one_window_is_offered_for_each_interval() {
     let mut fixture = Fixture::new(1, Geometry::STANDARD);
     let mut batch = fixture.create_batch(1);
     batch.outputs.resize(20_000, batch.outputs[0].clone());
-    let quarter_ms = GENESIS.timing.epoch_ms / 4;
+    let interval_ms = GENESIS.timing.epoch_ms.div_ceil(WINDOWS_PER_EPOCH.into());
+    let start_ms = fixture.now_ms.next_multiple_of(interval_ms);
     for seal_index in 0..7 {
-        fixture.ledger.seal_batches(
-            fixture.now_ms + seal_index * quarter_ms,
-            vec![batch.clone()],
-        );
+        fixture
+            .ledger
+            .seal_batches(start_ms + seal_index * interval_ms / 4, vec![batch.clone()]);
     }
     let ends = (1..=7).map(|leaf_count| {
         fixture

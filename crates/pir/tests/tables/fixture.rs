@@ -150,7 +150,7 @@ impl Fixture {
         row_indexes
     }
 
-    fn find_table_rows(&mut self, manifest: &Manifest, table_index: usize) -> Vec<u64> {
+    pub fn find_table_rows(&mut self, manifest: &Manifest, table_index: usize) -> Vec<u64> {
         let (table, mut row_indexes) = (&manifest.tag_tables()[table_index], Vec::new());
         let create_lookup = |&day| Lookup {
             day,

@@ -63,6 +63,7 @@ fn measure_syncs_at_the_peak() {
                 time_ms: seal.header.context.timestamp_ms,
                 leaf_count: fixture.ledger.frontier.leaf_count(),
                 batches: seal.decisions.into_iter().zip(outputs).collect(),
+                batch_trees: Vec::new(),
                 lookup_keys: Some(keys.into()),
             };
             let tables = &fixture.ledger.operators.tables;

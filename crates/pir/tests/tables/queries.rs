@@ -250,6 +250,12 @@ fn jobs_of_different_cursors_and_windows_share_a_pass_and_get_their_own_answers(
     let tables = &fixture.ledger.operators.tables;
     let keys = list_jobs().map(|job| tables.describe_job(&job).unwrap().pass_key);
     assert_eq!(BTreeSet::from_iter(keys).len(), 2);
-    let single_answers = list_jobs().flat_map(|job| tables.answer_jobs(vec![job]));
-    assert!(single_answers.eq(tables.answer_jobs(list_jobs().collect())));
+    let single_answers = Vec::from_iter(list_jobs().flat_map(|job| tables.answer_jobs(vec![job])));
+    let pool = rayon::ThreadPoolBuilder::new()
+        .num_threads(3)
+        .build()
+        .unwrap();
+    for pool in [None, Some(&pool)] {
+        assert!(single_answers == tables.answer_jobs_in_pool(pool, list_jobs().collect()));
+    }
 }

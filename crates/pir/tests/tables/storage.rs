@@ -279,3 +279,44 @@ fn a_table_that_neither_its_file_nor_the_archive_provides_is_an_error() {
     assert!(matches!(answers[0], Err(TableError::Source(_))));
     assert!(matches!(tables.scrub_page(0), Err(TableError::Source(_))));
 }
+
+/// An operator that rebuilds a table must agree with one that reads it from the file of an earlier release.
+#[test]
+fn files_have_the_bytes_that_release_0_4_0_wrote() {
+    let geometry = Geometry {
+        page_depth: 3,
+        ..Geometry::STANDARD
+    };
+    let mut ledger = StoredLedger {
+        fixture: Fixture::new(2, geometry),
+        directory: TempDir::new().unwrap(),
+        queries: Vec::new(),
+    };
+    for index in 1..=200 {
+        ledger
+            .fixture
+            .seal_payment(2 + index * index % 97 % (index % 7 * 40 + 1));
+        ledger.fixture.now_ms += u64::from(index % 70 == 0) * DAY_MS;
+    }
+    let (directory, source) = (
+        TableDirectory::open(ledger.path()).unwrap(),
+        ledger.fixture.ledger.operators.source.clone(),
+    );
+    let tables = Tables::open(
+        GENESIS.clone(),
+        geometry,
+        source,
+        Some(directory),
+        CACHE_BYTES,
+    );
+    ledger.append_epochs(&tables);
+    scrub_pages(&tables);
+    let files = Vec::from_iter(read_files(&ledger.path()).into_values());
+    assert_eq!(
+        (files.len(), blake3::hash(&files.concat()).to_hex().as_str()),
+        (
+            8,
+            "3ae33360b2c2289f2f6e1ba1cf4d61f31691792075e7f2f984c67489050fcd0e"
+        )
+    );
+}

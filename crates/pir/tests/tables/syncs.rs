@@ -164,10 +164,36 @@ fn an_open_day_has_two_tag_tables_and_the_window_follows_them() {
 }
 
 #[test]
-fn a_window_holds_the_pages_of_the_last_30_epochs() {
+fn a_window_holds_the_page_of_its_last_leaf() {
     let mut fixture = Fixture::new(1, SMALL);
-    (0..50).for_each(|_| drop(fixture.seal_payment(2)));
-    assert_eq!(fixture.list_window_rows(), Vec::from_iter(4..13));
+    for leaf_count in 1..=13 {
+        fixture.seal_payment(2);
+        assert_eq!(fixture.list_window_rows(), [(leaf_count - 1) / 4]);
+        fixture.assert_all_found();
+    }
+}
+
+#[test]
+fn a_main_tag_table_is_built_before_a_manifest_lists_it() {
+    let mut fixture = Fixture::new(1, SMALL);
+    let count_prepared_bytes = |fixture: &Fixture| {
+        let tables = &fixture.ledger.operators.tables;
+        let old_bytes = tables.metrics().cache_bytes;
+        tables.prepare_tag_tables().unwrap();
+        tables.metrics().cache_bytes - old_bytes
+    };
+    // Each page has 80 outputs. So every third ends a main table, and the next one ends its delay.
+    (0..16).for_each(|_| drop(fixture.seal_payment(20)));
+    for (is_built, page_count) in [(false, 3), (true, 3), (false, 6), (false, 6), (true, 6)] {
+        (0..4).for_each(|_| drop(fixture.seal_payment(20)));
+        let manifest = fixture.read_manifest(FROM_GENESIS);
+        let main_rows = fixture.find_table_rows(&manifest, 0);
+        let later_rows = fixture.find_table_rows(&manifest, 1);
+        assert!(main_rows.iter().max() < later_rows.iter().min());
+        assert_eq!(main_rows.len(), 4 * page_count);
+        assert_eq!(count_prepared_bytes(&fixture) > 0, is_built);
+        fixture.assert_all_found();
+    }
 }
 
 #[test]
@@ -235,7 +261,7 @@ fn a_wrong_clock_hides_no_payment_and_does_not_lengthen_later_restores() {
         (0..8).for_each(|_| drop(fixture.seal_payment(2)));
         let leaf_count = fixture.ledger.frontier.leaf_count();
         let page_count = leaf_count / 4;
-        assert_eq!(fixture.list_window_rows(), [page_count - 2, page_count - 1]);
+        assert_eq!(fixture.list_window_rows(), [page_count - 1]);
         fixture.assert_all_found();
     }
     let scope = Scope::Sync(Cursor::FirstLeaf(24));

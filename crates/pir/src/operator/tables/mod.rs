@@ -23,8 +23,9 @@ use crate::geometry::Geometry;
 const LOAD_BUDGET_DIVISOR: u64 = 8;
 /// One part in this many is for the tables of the tails that the next blocks supersede.
 const TAIL_CACHE_DIVISOR: u64 = 16;
-/// With more new pages than this, appending waits for the disk.
-const MAX_UNWRITTEN_PAGE_COUNT: u64 = 4;
+/// Appending waits for the disk if the unwritten pages take a quarter of the cache, within these limits.
+const MIN_UNWRITTEN_PAGE_COUNT: u64 = 4;
+const MAX_UNWRITTEN_PAGE_COUNT: u64 = 64;
 
 /// Counters and gauges of [`Tables`].
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -152,10 +153,14 @@ impl Tables {
         while self.page_count() < leaf_count / page_size {
             let page_index = self.page_count();
             let summary = self.complete_page(page_index)?;
+            let table = summary.info.table;
+            let page_bytes = u64::from(table.row_count) * u64::from(table.row_size);
+            let max_unwritten_count = (self.cache.max_byte_count() / 4) / page_bytes.max(1);
             self.write_state().catalog.append_page(summary);
             self.evict_leaves_before(page_index);
-            if let Some(old_index) = page_index.checked_sub(MAX_UNWRITTEN_PAGE_COUNT)
-                && self.read_stored_summary(old_index).is_none()
+            if let Some(old_index) = page_index.checked_sub(
+                max_unwritten_count.clamp(MIN_UNWRITTEN_PAGE_COUNT, MAX_UNWRITTEN_PAGE_COUNT),
+            ) && self.read_stored_summary(old_index).is_none()
                 && self.is_cached(CacheKey::NoteTable {
                     end: (old_index + 1) * page_size,
                 })
@@ -174,14 +179,23 @@ impl Tables {
     }
 
     /// Returns the end of the window for a wallet whose shard has minted `min_leaf_count` leaves.
-    /// Under load it returns `None` until the first seal of the next epoch's duration; if the root
-    /// stalls before that, the caller uses `min_leaf_count`.
+    /// Under load it returns `None` until the next offered seal; if the root stalls before that, the
+    /// caller uses the newest seal.
     pub fn select_window_end(&self, min_leaf_count: u64) -> Option<u64> {
         if min_leaf_count == 0 {
             return Some(0);
         }
         let state = self.read_state();
         (state.seals.select_window_end(min_leaf_count)).filter(|&end| end <= state.leaf_count)
+    }
+
+    /// Builds the main tag tables that manifests will list next, so that no request waits for them.
+    pub fn prepare_tag_tables(&self) -> Result<()> {
+        let ranges = self.read_state().catalog.list_newest_main_tables();
+        for range in ranges {
+            self.get_tag_header(range)?;
+        }
+        Ok(())
     }
 
     fn load_stored_pages(&self) {

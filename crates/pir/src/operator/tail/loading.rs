@@ -214,6 +214,7 @@ impl Tables {
             .unzip();
         // No seal has decided these batches, so their rows have epoch 0.
         let epoch = SealedEpoch {
+            batch_trees: Vec::new(),
             epoch: 0,
             time_ms: 0,
             leaf_count: positions.end,
