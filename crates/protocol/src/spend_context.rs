@@ -29,6 +29,13 @@ use crate::{
 /// Rule WALLET-3: a shard whose reported mint is further behind the root is not healthy.
 pub const MAX_MINT_LAG_EPOCH_COUNT: u64 = 3;
 
+/// Rule WALLET-3: returns how far the root is behind the shard block `header`, given the timestamp and
+/// the active time of a seal. That seal can be older than the one that `header` has minted, which is no lag.
+pub fn compute_root_lag_ms(header: &Header, timestamp_ms: u64, active_time_ms: u64) -> u64 {
+    let unseen_ms = (header.active_time_ms().unwrap_or(0)).saturating_sub(active_time_ms);
+    (header.context.timestamp_ms).saturating_sub(timestamp_ms.saturating_add(unseen_ms))
+}
+
 /// Verified groups that will never change. [`Frontier::compute_path`] builds paths from them.
 pub type CompleteGroups = BTreeMap<(TreeKind, GroupId), Group>;
 

@@ -32,6 +32,7 @@ use shardnote_protocol::{
     chain::{ChainId, ShardId, ZoneId},
     field::FieldElement,
     genesis::CircuitKeys,
+    header::Header,
     note::Nullifier,
     settlement::AcceptMask,
     testing::{TestNetwork, generate_output},
@@ -50,7 +51,7 @@ static SETUP: LazyLock<(Simulator, [CircuitKeys; 3])> = LazyLock::new(|| {
     (simulator, keys.each_ref().map(ProvingKey::to_circuit_keys))
 });
 
-/// Gives a shard or a zone a capacity, because computing takes no simulated time.
+/// Gives a chain a capacity, because computing takes no simulated time.
 struct ThrottledSource {
     source: Arc<dyn EntrySource>,
     clock: NodeContext,
@@ -60,10 +61,11 @@ struct ThrottledSource {
 }
 
 impl ThrottledSource {
-    fn get_busy_until_ms(&self, Block { header, .. }: &Block) -> u64 {
-        let batches = match header.zone_summary() {
-            Some(summary) => summary.batches.clone(),
-            None => header.batch_header().into_iter().collect(),
+    fn get_busy_until_ms(&self, Block { header, body, .. }: &Block) -> u64 {
+        let batches = match (header.zone_summary(), body) {
+            (Some(summary), _) => summary.batches.clone(),
+            (_, Body::Root(body)) => Vec::from_iter(body.decisions.iter().map(|entry| entry.batch)),
+            _ => header.batch_header().into_iter().collect(),
         };
         let output_count: u32 = (batches.iter().map(|batch| batch.contents.output_count)).sum();
         header.context.timestamp_ms + u64::from(output_count) * 1000 / self.outputs_per_second
@@ -132,6 +134,8 @@ struct Conditions {
     cut_off_ticks: Range<u64>,
     /// From the start of `cut_off_ticks`, these nodes are paused for 100 of every 200 ms.
     slow_peers: Vec<PeerId>,
+    /// Whether each transaction is anchored in the newest block of its node, as a wallet's is.
+    has_new_anchors: bool,
     /// Added to the seed of the scheduler.
     seed_offset: u64,
 }
@@ -225,8 +229,12 @@ fn run_traffic_under(
                     .filter(|peer| !is_cut_off || !cut_off_peers.contains(peer));
                 let peer = peers.nth(node_index as usize).unwrap();
                 let handle = cluster.nodes[&peer].services.clone();
+                let anchor = match conditions.has_new_anchors {
+                    true => cluster.nodes[&peer].chain.head().state.header.clone(),
+                    false => read_first_anchor(&cluster, shard),
+                };
                 let transactions: Vec<_> = (0..count)
-                    .map(|_| generate_transaction(&cluster, shard, shape, rng))
+                    .map(|_| generate_transaction(&cluster, &anchor, shape, rng))
                     .collect();
                 let (sender, submitted_ms) = (sender.clone(), context.current().epoch_millis());
                 context.child("client").spawn(move |_| async move {
@@ -311,12 +319,7 @@ fn read_block_times(cluster: &Cluster<Arc<NodeHandle>>) -> BTreeMap<[u8; 32], Bl
     times
 }
 
-fn generate_transaction(
-    cluster: &Cluster<Arc<NodeHandle>>,
-    shard: ShardId,
-    shape: Shape,
-    rng: &mut ChaCha20Rng,
-) -> Transaction {
+fn read_first_anchor(cluster: &Cluster<Arc<NodeHandle>>, shard: ShardId) -> Header {
     let chain = &cluster.nodes[&PeerId {
         chain: ChainId::Shard(shard),
         index: 0,
@@ -324,9 +327,17 @@ fn generate_transaction(
         .chain;
     // Rule ANCHOR-3: the first mint expires all earlier anchors.
     let headers = (1..4).map_while(|height| Some(chain.read_header_proof(height)?.header));
-    let header = (headers.min_by_key(|header| header.extension.is_none())).unwrap();
+    (headers.min_by_key(|header| header.extension.is_none())).unwrap()
+}
+
+fn generate_transaction(
+    cluster: &Cluster<Arc<NodeHandle>>,
+    header: &Header,
+    shape: Shape,
+    rng: &mut ChaCha20Rng,
+) -> Transaction {
     let effects = Effects {
-        shard,
+        shard: header.shard_summary().unwrap().0,
         anchor_height: header.height,
         anchor: header.anchor_opening().unwrap().compute_anchor(),
         outputs: (0..shape.output_count())
@@ -477,6 +488,37 @@ fn a_transfer_is_refused_or_settles_in_time_while_a_backlog_drains() {
         first_refusal.unwrap().tick_index >= 260,
         "outage={outage:?}"
     );
+}
+
+/// `parent` is away for 12 s, and takes 2.4 times the shard's traffic. Each transaction has the newest
+/// anchor. All are saved at once, and 10 s after the return they are minted in time again.
+fn assert_catch_up_refuses_no_same_shard_transfer(parent: ChainId) {
+    let conditions = Conditions {
+        shard_count: 1,
+        zone_count: 1,
+        throttle: Some((parent, 480)),
+        cut_off_peers: list_peers(parent).collect(),
+        cut_off_ticks: 60..300,
+        has_new_anchors: true,
+        ..Conditions::default()
+    };
+    let records = run_traffic_under(conditions, &list_chains(1), 540, |_| {
+        vec![(SHARD, Shape::Pay, 5)]
+    });
+    let is_delayed = |record: &&Record| !matches!(record.save_delay_ms, Some(..1000));
+    let delayed_ticks = Vec::from_iter(records.iter().filter(is_delayed).map(|r| r.tick_index));
+    assert_eq!(delayed_ticks, [0; 0]);
+    assert_eq!(count_refused_and_late(&records, 500), (0, 0));
+}
+
+#[test]
+fn the_backlog_of_a_zone_refuses_no_same_shard_transfer() {
+    assert_catch_up_refuses_no_same_shard_transfer(ZONE);
+}
+
+#[test]
+fn the_backlog_of_the_root_refuses_no_same_shard_transfer() {
+    assert_catch_up_refuses_no_same_shard_transfer(ChainId::Root);
 }
 
 /// The zone is away for 19 s. From 3 s after its return, an idle shard gets transfers.

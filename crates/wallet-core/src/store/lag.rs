@@ -2,8 +2,7 @@
 
 use shardnote_protocol::{
     chain::{ChainId, ShardId},
-    header::Header,
-    spend_context::MAX_MINT_LAG_EPOCH_COUNT,
+    spend_context::{MAX_MINT_LAG_EPOCH_COUNT, compute_root_lag_ms},
 };
 
 use super::Store;
@@ -34,14 +33,10 @@ impl Store<'_> {
         };
         let genesis = &self.account.genesis;
         let max_lag_ms = MAX_MINT_LAG_EPOCH_COUNT * genesis.timing.epoch_ms;
-        // The statuses can be older than the seal that the cursor has minted, which is no lag.
         let cursor = self.read_cursor()?;
-        let minted_ms = (cursor.header.as_ref()).and_then(Header::active_time_ms);
-        let unseen_ms = minted_ms
-            .unwrap_or(0)
-            .saturating_sub(statuses.active_time_ms);
-        let lag_ms =
-            (cursor.timestamp_ms()).saturating_sub(statuses.timestamp_ms.saturating_add(unseen_ms));
+        let lag_ms = (cursor.header.as_ref()).map_or(0, |header| {
+            compute_root_lag_ms(header, statuses.timestamp_ms, statuses.active_time_ms)
+        });
         if lag_ms > max_lag_ms {
             return Ok(vec![ChainLag {
                 chain: ChainId::Root,

@@ -4,6 +4,9 @@
 //! is refused while a stage has more outputs before it than it can pass by its deadline, which is
 //! `decision_deadline` less the measured latencies of the later stages.
 //!
+//! A transaction with a [lagging anchor](super::lagging_anchors) has no deadline in the parents. While
+//! they pass the backlog of an outage, such transactions may use half of their capacity.
+//!
 //! Gossip is never refused for that reason. Another node has acknowledged it, so nodes with different
 //! views of the load still hold the same transactions.
 
@@ -26,6 +29,8 @@ const MIN_BULK_LIMIT: usize = 72;
 const SOURCE_RESERVE_PERCENT: u64 = 25;
 /// What remains of a source's recent count after each block.
 const RECENT_COUNT_DECAY_PERCENT: u64 = 90;
+/// The backlog of an outage may grow to this size before the root has reached its full rate.
+const CATCH_UP_LIMIT_PERCENT: usize = 125;
 
 /// The transactions of one class that a node holds and that are not final.
 #[derive(Clone, Copy, Debug, Default)]
@@ -43,6 +48,8 @@ pub(super) struct Request {
     pub is_bulk: bool,
     /// Whether another node got the same transaction. That one decides while clients are refused.
     pub is_backup: bool,
+    /// Whether its wallet has seen that the root or the shard lags, and so needs no parent in time.
+    pub has_lagging_anchor: bool,
 }
 
 /// Why a new transaction would settle late.
@@ -82,6 +89,9 @@ pub(super) struct AdmissionController {
     stages: [Stage; 3],
     zone_backlog: ParentBacklog,
     root_backlog: ParentBacklog,
+    /// How many outputs may wait before a request with a lagging anchor. It starts above the backlog
+    /// of the root's last stall, and falls by half of what the root passes, so every backlog ends.
+    catch_up_limit: usize,
     /// For each client, a decaying count of its admitted transactions.
     recent_counts: BTreeMap<Source, u64>,
 }
@@ -92,6 +102,7 @@ impl AdmissionController {
             stages: [Tier::Shard, Tier::Zone, Tier::Root].map(Stage::new),
             zone_backlog: ParentBacklog::default(),
             root_backlog: ParentBacklog::default(),
+            catch_up_limit: 0,
             recent_counts: BTreeMap::new(),
         }
     }
@@ -125,8 +136,15 @@ impl AdmissionController {
                 self.root_backlog.get_age_ms(now_ms),
             ),
         ];
+        let output_count = self.count_parent_outputs() + pool_counts.retail + pool_counts.bulk;
+        let has_catch_up_room =
+            self.stages[2].is_stalled(now_ms, timeouts) || output_count < self.catch_up_limit;
+        let stage_count = match request.has_lagging_anchor && has_catch_up_room {
+            true => 1,
+            false => loads.len(),
+        };
         let (mut retail_count, mut bulk_count) = (0, 0);
-        for (index, (counts, age_ms)) in loads.into_iter().enumerate() {
+        for (index, (counts, age_ms)) in loads.into_iter().enumerate().take(stage_count) {
             retail_count += counts.retail;
             bulk_count += counts.bulk;
             let delay_ms = self.get_delay_ms(index, request, now_ms, timeouts);
@@ -195,6 +213,7 @@ impl AdmissionController {
         now_ms: u64,
         timeouts: &Timeouts,
     ) {
+        let output_count = self.count_parent_outputs();
         let move_to_root = |batch| {
             self.root_backlog.push_batch(Batch {
                 entry_ms: now_ms,
@@ -207,6 +226,15 @@ impl AdmissionController {
             (self.zone_backlog).pass_batches(zone_height, now_ms, move_to_root),
             self.root_backlog.pass_batches(root_height, now_ms, drop),
         ];
+        if let [_, Some(progress)] = progresses {
+            // The root passes no known output while it takes batches that this node has forgotten.
+            let is_start =
+                progress.output_count == 0 || self.stages[2].is_stalled(now_ms, timeouts);
+            self.catch_up_limit = match is_start {
+                true => output_count * CATCH_UP_LIMIT_PERCENT / 100,
+                false => (self.catch_up_limit).saturating_sub(progress.output_count / 2),
+            };
+        }
         for (stage, progress) in self.stages[1..].iter_mut().zip(progresses) {
             if let Some(progress) = progress {
                 stage.record_progress(progress, now_ms, timeouts);
@@ -217,6 +245,14 @@ impl AdmissionController {
     /// Returns the age of the oldest batch that waits for the zone, and for the root.
     pub fn get_parent_ages_ms(&self, now_ms: u64) -> [u64; 2] {
         [&self.zone_backlog, &self.root_backlog].map(|backlog| backlog.get_age_ms(now_ms))
+    }
+
+    fn count_parent_outputs(&self) -> usize {
+        let counts = [&self.zone_backlog, &self.root_backlog].map(|backlog| backlog.output_counts);
+        counts
+            .iter()
+            .map(|counts| counts.retail + counts.bulk)
+            .sum()
     }
 
     /// Returns how long `request` may take to pass the stage at `index`.

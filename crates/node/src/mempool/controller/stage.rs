@@ -245,7 +245,7 @@ impl Stage {
         self.samples.back().expect("the newest sample is kept")
     }
 
-    fn is_stalled(&self, now_ms: u64, timeouts: &Timeouts) -> bool {
+    pub fn is_stalled(&self, now_ms: u64, timeouts: &Timeouts) -> bool {
         now_ms > self.newest_sample().time_ms + convert_to_ms(timeouts.parent_stall)
     }
 }

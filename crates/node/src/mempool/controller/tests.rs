@@ -23,6 +23,7 @@ const fn create_request(operator_index: u16, is_bulk: bool) -> Request {
         },
         is_bulk,
         is_backup: false,
+        has_lagging_anchor: false,
     }
 }
 
@@ -249,6 +250,26 @@ fn stall_refuses_nothing_and_its_catch_up_only_what_would_be_late() {
                 );
             }
         }
+    }
+}
+
+#[test]
+fn catch_up_admits_lagging_anchors_up_to_half_of_the_capacity_and_ends() {
+    let request = Request {
+        has_lagging_anchor: true,
+        ..RETAIL
+    };
+    let (stall_ms, end_ms) = (10_000, ONSET_MS + 10_000);
+    let get_capacity = |time_ms| 100 * usize::from(!(ONSET_MS..end_ms).contains(&time_ms));
+    for tier in [Tier::Zone, Tier::Root] {
+        let outcome = run_model(tier, &[(request, &|_| 45)], get_capacity).remove(0);
+        assert_eq!(outcome.refusals.first(), None, "{tier:?}");
+
+        // The backlog is twice `stall_ms` of work, and the limit reaches 0 after 2.5 times that.
+        let outcome =
+            run_model(tier, &[(request, &create_step([50, 200]))], get_capacity).remove(0);
+        let delay_ms = outcome.get_max_delay_ms(end_ms + 5 * stall_ms);
+        assert!(delay_ms <= MAX_DELAY_MS, "{tier:?}: delay_ms={delay_ms}");
     }
 }
 
