@@ -8,6 +8,8 @@
 mod field;
 #[cfg(target_arch = "x86_64")]
 mod ifma;
+#[cfg(target_arch = "x86_64")]
+mod split;
 
 use rand::{CryptoRng, RngExt};
 use secp256k1::{

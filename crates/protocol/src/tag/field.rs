@@ -192,6 +192,12 @@ impl Elements {
         for (limb, half) in limbs.iter_mut().zip(high_halves) {
             *limb = _mm512_add_epi64(*limb, half);
         }
+        Self::reduce_product(limbs)
+    }
+
+    #[inline]
+    #[target_feature(enable = "avx512f,avx512ifma")]
+    fn reduce_product(limbs: [__m512i; 2 * LIMB_COUNT]) -> Self {
         let [a, b, c, d, e, upper @ ..] = limbs;
         // The upper limbs count in units of 2^260, which is 16 times `FOLD`.
         let (mut lower, factor) = (
@@ -209,7 +215,21 @@ impl Elements {
     #[inline]
     #[target_feature(enable = "avx512f,avx512ifma")]
     pub fn square(&self) -> Self {
-        self.multiply(self)
+        let mut limbs = [_mm512_setzero_si512(); 2 * LIMB_COUNT];
+        for i in 0..LIMB_COUNT {
+            for j in i + 1..LIMB_COUNT {
+                let (a, b) = (self.0[i], self.0[j]);
+                limbs[i + j] = _mm512_madd52lo_epu64(limbs[i + j], a, b);
+                limbs[i + j + 1] = _mm512_madd52hi_epu64(limbs[i + j + 1], a, b);
+            }
+        }
+        // Each product of two different limbs occurs twice.
+        for (i, &a) in self.0.iter().enumerate() {
+            let (low, high) = (limbs[2 * i], limbs[2 * i + 1]);
+            limbs[2 * i] = _mm512_madd52lo_epu64(_mm512_add_epi64(low, low), a, a);
+            limbs[2 * i + 1] = _mm512_madd52hi_epu64(_mm512_add_epi64(high, high), a, a);
+        }
+        Self::reduce_product(limbs)
     }
 
     /// Returns the power (p - 3) / 4. Its product with an element is a square root, if that has one.

@@ -13,9 +13,8 @@ use secp256k1::{
 };
 
 use super::field::{Bytes, Elements, LANE_COUNT, load_words};
+use super::split::{BETA, WINDOW_BIT_COUNT, WINDOW_COUNT, split_scalar};
 
-const WINDOW_BIT_COUNT: usize = 5;
-const WINDOW_COUNT: usize = 256usize.div_ceil(WINDOW_BIT_COUNT);
 /// With fewer signatures, the inversion and the idle lanes cost more than the others save.
 const MIN_INPUT_COUNT: usize = 4;
 const TABLE_SIZE: usize = 1 << (WINDOW_BIT_COUNT - 1);
@@ -112,25 +111,7 @@ fn invert_scalars(scalars: &[SecretKey]) -> Vec<SecretKey> {
 }
 
 fn get_bit(integer: &Bytes, index: usize) -> u8 {
-    match index {
-        0..256 => integer[31 - index / 8] >> (index % 8) & 1,
-        _ => 0,
-    }
-}
-
-/// Returns odd digits from -31 to 31, least significant first, so that no step adds the identity.
-/// The bits of an odd integer k, shifted right under a leading 1, are (k + 2^260 - 1) / 2.
-fn list_digits(scalar: SecretKey) -> [i8; WINDOW_COUNT] {
-    let (integer, sign) = match get_bit(&scalar.to_secret_bytes(), 0) {
-        1 => (scalar.to_secret_bytes(), 1),
-        _ => (scalar.negate().to_secret_bytes(), -1),
-    };
-    from_fn(|index| {
-        let bits = (0..WINDOW_BIT_COUNT)
-            .map(|bit| get_bit(&integer, 1 + index * WINDOW_BIT_COUNT + bit) << bit);
-        let window = bits.sum::<u8>() + 16 * u8::from(index == WINDOW_COUNT - 1);
-        sign * (2 * window as i8 - 31)
-    })
+    integer[31 - index / 8] >> (index % 8) & 1
 }
 
 fn collect_lanes(is_set: impl Fn(usize) -> bool) -> u8 {
@@ -179,25 +160,34 @@ fn recover_group(
     for index in 1..TABLE_SIZE {
         nonce_table[index] = nonce_table[index - 1].add(&step);
     }
-    let nonce_digits: [_; LANE_COUNT] =
-        from_fn(|lane| list_digits(multiply_scalars(inputs[lane].s, inverses[lane])));
-    let generator_digits: [_; LANE_COUNT] = from_fn(|lane| {
-        list_digits(multiply_scalars(
-            inputs[lane].message.negate(),
-            inverses[lane],
-        ))
-    });
-    let mut sum = None::<Points>;
+    let split_quotients = |get_dividend: fn(&SignedMessage) -> SecretKey| -> [_; LANE_COUNT] {
+        from_fn(|lane| {
+            let quotient = multiply_scalars(get_dividend(inputs[lane]), inverses[lane]);
+            split_scalar(&quotient.to_secret_bytes())
+        })
+    };
+    let nonce_digits = split_quotients(|input| input.s);
+    let generator_digits = split_quotients(|input| input.message.negate());
+    let beta = BETA.map(u128::to_be_bytes).as_flattened().as_chunks().0[0];
+    let (beta, mut sum) = (Elements::from_bytes([beta; _]), None::<Points>);
     for index in (0..WINDOW_COUNT).rev() {
-        let nonce_term = select_multiples(&nonce_table, from_fn(|lane| nonce_digits[lane][index]));
-        let generator_term = select_multiples(
-            generator_table,
-            from_fn(|lane| generator_digits[lane][index]),
-        );
-        let partial_sum = sum.map_or(nonce_term, |sum| {
-            ((0..WINDOW_BIT_COUNT).fold(sum, |sum, _| sum.double())).add(&nonce_term)
-        });
-        sum = Some(partial_sum.add_affine(&generator_term));
+        sum = sum.map(|sum| (0..WINDOW_BIT_COUNT).fold(sum, |sum, _| sum.double()));
+        for half in 0..2 {
+            let mut nonce_term = select_multiples(
+                &nonce_table,
+                from_fn(|lane| nonce_digits[lane][half][index]),
+            );
+            let mut generator_term = select_multiples(
+                generator_table,
+                from_fn(|lane| generator_digits[lane][half][index]),
+            );
+            if half == 1 {
+                nonce_term.x = nonce_term.x.multiply(&beta);
+                generator_term.x = generator_term.x.multiply(&beta);
+            }
+            let partial_sum = sum.map_or(nonce_term, |sum| sum.add(&nonce_term));
+            sum = Some(partial_sum.add_affine(&generator_term));
+        }
     }
     let sum = sum.expect("there is a window");
     let z_inverse = sum.z.invert();
