@@ -18,7 +18,7 @@ use crate::chains::ChainStarter;
 use crate::committee::Committees;
 use crate::feed::FeedUpdate;
 use crate::fences::FenceBatchers;
-use crate::follower::{ChainLateness, Follower};
+use crate::follower::{ChainLateness, Follower, VerificationQueue};
 use crate::history::HistoryTasks;
 use crate::ledger::Ledger;
 use crate::monitoring::Monitor;
@@ -58,11 +58,13 @@ pub fn start_following(
         Some(history_tasks.clone().maintain_chain(committee).boxed())
     });
     let (sources, writer) = (committees.clone(), publisher.clone());
+    let verification_queue = Arc::<VerificationQueue>::default();
     chains.add_following_part(move |chain| {
         let follower = Follower::new(
             sources.get_committee(chain),
             writer.clone(),
             lateness.clone(),
+            verification_queue.clone(),
         );
         Some(follower.follow_chain().boxed())
     });
