@@ -9,7 +9,7 @@
 //! Each line of the input is a round with new processes: its phases, and optionally
 //! another build of these tests. A phase has a kind of client, a rate per second, and the seconds.
 //! Each client opens a TLS connection of its own. `hold` keeps it until the end of the round.
-//! `starve` has 100 payers/s, and its rate is the percentage of the time in which ingest is stopped.
+//! `starve` has 100 payers/s and 100 fences/s, and its rate is the percentage of the time in which ingest is stopped.
 //! The rate of `subscribe` is a number of further receivers of the feed.
 
 use std::collections::BTreeMap;
@@ -74,7 +74,7 @@ impl Workload {
             read_batch_count: None,
         };
         let context = client.get_spend_context(&request).await?;
-        if matches!(kind, "pay" | "starve") {
+        if kind == "pay" {
             // The shard saves it within 2 steps.
             let step_index = self.start_time.elapsed().div_duration_f64(STEP) as usize + 2;
             let transactions = &self.transactions[step_index.min(self.transactions.len() - 1)];
@@ -117,13 +117,17 @@ impl Workload {
                     clients.extend(client);
                     "ok".into()
                 }
-                Ok(Err(error)) => error.to_string(),
+                // Without the numbers of shards, equal causes share a line.
+                Ok(Err(error)) => error.to_string().replace(char::is_numeric, ""),
                 Err(_) => "timeout".into(),
             };
             delays.entry(outcome).or_default().push(delay);
         }
         for (outcome, delays) in delays {
-            print_delays(&format!("  count={} {outcome}", delays.len()), delays);
+            print_delays(
+                &format!("  {kind}: count={} {outcome}", delays.len()),
+                delays,
+            );
         }
         clients
     }
@@ -256,7 +260,9 @@ async fn run_round(
             let end_time = phase_time + Duration::from_secs(seconds.into());
             if kind == "starve" {
                 let starvation = starve_process(&ingest, rate, end_time);
-                tokio::join!(starvation, workload.run_clients(kind, 100, seconds));
+                let [payers, readers] =
+                    ["pay", "fence"].map(|kind| workload.run_clients(kind, 100, seconds));
+                tokio::join!(starvation, payers, readers);
             } else if kind == "subscribe" {
                 for _ in 0..rate {
                     feeds.spawn(read_feed(ingest.url.clone(), workload.network_id));
@@ -267,6 +273,12 @@ async fn run_round(
             phase_time = end_time + STEP * DRAIN_STEP_COUNT;
             sleep_until(phase_time).await;
             let seconds = measurement_time.elapsed().as_secs_f64();
+            let status = serving.client.get_network_status().await;
+            let height = status.map_or(0, |status| status.proof.header.height);
+            println!(
+                "  root_height={height} of {}",
+                network.chains[&ChainId::Root].height()
+            );
             for ((name, process), start) in
                 ["serving", "ingest"].iter().zip(processes).zip(start_cpu)
             {
