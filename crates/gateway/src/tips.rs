@@ -4,10 +4,13 @@ use std::convert::Infallible;
 use std::sync::Arc;
 
 use futures::StreamExt;
+use futures::future::join_all;
 use futures::stream::FuturesUnordered;
+use shardnote_api::NodeClient;
 use shardnote_protocol::compact::ChainHead;
+use shardnote_protocol::header::Header;
 use tokio::sync::watch;
-use tokio::time::{MissedTickBehavior, interval};
+use tokio::time::{MissedTickBehavior, interval, timeout};
 
 use crate::GatewayError;
 use crate::archive::Archive;
@@ -68,4 +71,25 @@ pub async fn poll_tips(
             }
         }
     }
+}
+
+/// Returns the highest certified block that the nodes show within an epoch. The restarted nodes of a
+/// stopped chain serve no head, but they serve their histories.
+pub async fn fetch_newest_header(committee: &Committee, archive: &Archive) -> Option<Header> {
+    let Committee { chain, epoch, .. } = *committee;
+    let fetch_header = |client: NodeClient| async move {
+        let height = client.get_status().await.ok()?.height;
+        let frame = client.get_frame(chain, height..height.checked_add(1)?, epoch);
+        let proof = frame.await.ok()?.first()?.get_header_proof(0)?;
+        proof.verify_tip(&archive.committees, chain).ok()?;
+        Some(proof.header)
+    };
+    let calls =
+        (committee.clients.iter().cloned()).map(|client| timeout(epoch, fetch_header(client)));
+    let headers = join_all(Vec::from_iter(calls))
+        .await
+        .into_iter()
+        .flatten()
+        .flatten();
+    headers.max_by_key(|header| header.height)
 }

@@ -166,11 +166,7 @@ async fn archives_no_streamed_zone_block_that_is_pruned_before_its_outputs_may_g
 }
 
 /// Only a head justifies a zone's pruned batches, and the restarted nodes of a stopped chain serve none.
-///
-/// Trigger: A new gateway starts while a zone is stopped and its nodes have restarted.
-/// Effect: The gateway cannot read that zone's pruned blocks.
 #[tokio::test]
-#[should_panic(expected = "the gateway refuses the pruned batch of a stopped zone")]
 async fn takes_the_pruned_blocks_of_a_stopped_zone() {
     let mut network = create_network_with(PRUNING_AGE_MS, PRUNING_AGE_MS);
     prune_nodes(&network, &[ZONE_CHAIN]);
