@@ -44,6 +44,7 @@ pub struct WorkloadMetrics {
     pub peer_answered: StageHistogram,
     pub updated: StageHistogram,
     pub record_slots: Gauge,
+    pub record_slot_limit: Gauge,
     pub record_table_bytes: Gauge,
     pub record_streams: Counter,
     pub record_stream_ends: CauseCounters,
@@ -171,6 +172,11 @@ impl WorkloadMetrics {
             "slots",
             "Slots of the open standing queries, as an entry gateway or as a peer",
             self.record_slots.clone(),
+        );
+        registry.register(
+            "slot_limit",
+            "Slots that the process can serve on time, by its recent utilization",
+            self.record_slot_limit.clone(),
         );
         registry.register(
             "table_bytes",

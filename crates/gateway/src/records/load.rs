@@ -1,82 +1,269 @@
-//! Tells whether a process is *full*, so that it refuses new streams and the running ones stay on time.
+//! Limits the slots of a process to what its cores can serve on time.
+//!
+//! A wait lasts long, so one that is admitted in excess delays all others for its whole length. The
+//! limit is therefore derived before anything is late, from the *utilization*: the share of the time in
+//! which passes or connections have work.
 
+use std::collections::VecDeque;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+use shardnote_pir::messages::PEER_COUNT;
+use tokio::runtime::{Handle, RuntimeMetrics};
+use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
-/// A process is full once the live passes of two tables in a row have taken this percentage of an
-/// epoch each, which is 3/4 of a tick.
-const MAX_PASS_EPOCH_PERCENTAGE: u32 = 30;
-/// It is also full once every timer of [`BACKLOG_DURATION`] has been this late, because its
-/// connections then wait for the runtime. A burst of updates delays only some timers.
-const MAX_TIMER_DELAY: Duration = Duration::from_millis(50);
-const BACKLOG_DURATION: Duration = Duration::from_secs(1);
+/// The utilization at the limit.
+const MAX_UTILIZATION: f64 = 0.85;
+/// A lower utilization tells too little about the capacity.
+const MIN_UTILIZATION: f64 = 0.1;
+/// The work of a process without any stream counts as this many slots.
+const IDLE_SLOT_COUNT: f64 = 512.0;
+/// These take a tenth of a core, so refusing them would not relieve a process.
+const MIN_SLOT_LIMIT: usize = 1024;
+/// A *period* is this percentage of an epoch, which is two ticks.
+const PERIOD_EPOCH_PERCENTAGE: u32 = 80;
+/// The limit is the highest estimate of this many periods, so the burst of a failover does not lower it.
+const PERIOD_COUNT: usize = 4;
+/// The slots of a wallet's stream reach the passes of all its operators within this many updates of the
+/// limit.
+const START_UPDATE_COUNT: usize = 5;
+/// Each of those slots becomes one at each of 4 operators, and the other processes start as many.
+const SLOTS_PER_START: usize = 1 + PEER_COUNT;
+/// A peer accepts cohorts until it exceeds its limit by one part in this many, because entry gateways
+/// have admitted their wallets before it reported that it is full.
+const COHORT_MARGIN_DIVISOR: usize = 8;
+/// A timer of an idle runtime can be this late.
+const TIMER_RESOLUTION: Duration = Duration::from_millis(2);
 
+/// Measures for how long a process is busy. It reads the wall clock, so cores that the host or other
+/// processes take count too.
+pub struct BusyClock {
+    runtime: RuntimeMetrics,
+    sampled_at: Instant,
+    /// The mean busy time of the runtime's workers at `sampled_at`.
+    worker_time: Duration,
+    /// The busy time of the passes from `sampled_at` until the time of `pass_share`.
+    pass_time: Duration,
+    pass_share: (f64, Instant),
+}
+
+impl BusyClock {
+    pub fn new() -> Self {
+        let (runtime, now) = (Handle::current().metrics(), Instant::now());
+        Self {
+            worker_time: read_worker_time(&runtime),
+            runtime,
+            sampled_at: now,
+            pass_time: Duration::ZERO,
+            pass_share: (0.0, now),
+        }
+    }
+
+    /// Records that passes take `share` of the process from now on.
+    pub fn set_pass_share(&mut self, share: f64) {
+        let (old_share, since) = std::mem::replace(&mut self.pass_share, (share, Instant::now()));
+        self.pass_time += (self.pass_share.1 - since).mul_f64(old_share);
+    }
+
+    /// Returns the time since the last sample, and the busy time of passes and connections in it.
+    /// `due_time` is that of the caller's timer, whose delay shows threads that wait for a core.
+    pub fn take_sample(&mut self, due_time: Instant) -> (Duration, Duration) {
+        self.set_pass_share(self.pass_share.0);
+        let (now, worker_time) = (self.pass_share.1, read_worker_time(&self.runtime));
+        let busy_time = std::mem::take(&mut self.pass_time)
+            + worker_time.saturating_sub(std::mem::replace(&mut self.worker_time, worker_time));
+        let duration = now - std::mem::replace(&mut self.sampled_at, now);
+        (duration, busy_time.max(now - (due_time + TIMER_RESOLUTION)))
+    }
+}
+
+fn read_worker_time(runtime: &RuntimeMetrics) -> Duration {
+    let times = (0..runtime.num_workers()).map(|index| runtime.worker_total_busy_duration(index));
+    times.sum::<Duration>() / runtime.num_workers() as u32
+}
+
+/// Estimates the slots at which a process reaches [`MAX_UTILIZATION`].
 pub struct LoadMeter {
-    epoch: Duration,
-    busy_since: Option<Instant>,
-    /// The consecutive busy periods that were too long, and the end of the last one.
-    long_periods: Option<(u32, Instant)>,
-    /// When the first of the consecutive late timers has run.
-    late_since: Option<Instant>,
+    period: Duration,
+    /// Of the current period.
+    duration: Duration,
+    busy_time: Duration,
+    slot_seconds: f64,
+    estimates: VecDeque<usize>,
+}
+
+fn estimate_capacity(slot_count: f64, utilization: f64) -> usize {
+    let factor = MAX_UTILIZATION / utilization.clamp(MIN_UTILIZATION, 1.0);
+    MIN_SLOT_LIMIT.max(((slot_count + IDLE_SLOT_COUNT) * factor - IDLE_SLOT_COUNT) as usize)
 }
 
 impl LoadMeter {
     pub fn new(epoch: Duration) -> Self {
         Self {
-            epoch,
-            busy_since: None,
-            long_periods: None,
-            late_since: None,
+            period: epoch * PERIOD_EPOCH_PERCENTAGE / 100,
+            duration: Duration::ZERO,
+            busy_time: Duration::ZERO,
+            slot_seconds: 0.0,
+            estimates: VecDeque::from([estimate_capacity(0.0, 0.0)]),
         }
     }
 
-    pub fn record_timer(&mut self, due_time: Instant, now: Instant) {
-        let is_late = now >= due_time + MAX_TIMER_DELAY;
-        self.late_since = is_late.then(|| self.late_since.unwrap_or(now));
+    /// Records that the process has served `slot_count` slots for `duration`.
+    pub fn record_sample(&mut self, duration: Duration, busy_time: Duration, slot_count: usize) {
+        self.duration += duration;
+        self.busy_time += busy_time.min(duration);
+        self.slot_seconds += slot_count as f64 * duration.as_secs_f64();
+        if self.duration < self.period {
+            return;
+        }
+        let duration = std::mem::take(&mut self.duration);
+        let utilization = std::mem::take(&mut self.busy_time).div_duration_f64(duration);
+        let slot_count = std::mem::take(&mut self.slot_seconds) / duration.as_secs_f64();
+        (self.estimates).truncate(PERIOD_COUNT - 1);
+        (self.estimates).push_front(estimate_capacity(slot_count, utilization));
     }
 
-    /// `is_busy` tells whether a live stream waits for a built table. Returns whether the process is full.
-    pub fn update(&mut self, is_busy: bool, now: Instant) -> bool {
-        let max_duration = self.epoch * MAX_PASS_EPOCH_PERCENTAGE / 100;
-        if is_busy {
-            self.busy_since.get_or_insert(now);
-        } else if let Some(start) = self.busy_since.take() {
-            let count = self.long_periods.map_or(0, |(count, _)| count) + 1;
-            self.long_periods = (now >= start + max_duration).then_some((count, now));
+    pub fn slot_limit(&self) -> usize {
+        self.estimates.iter().copied().fold(0, usize::max)
+    }
+}
+
+/// The slots in the passes of a process, and their limit.
+pub struct SlotLoad {
+    slot_count: AtomicUsize,
+    slot_limit: AtomicUsize,
+    /// The slots that wallets may start before the next update of the limit.
+    starts: Semaphore,
+    /// The permits of `starts` that were taken after each of the last updates, newest first. The first
+    /// includes the available ones.
+    start_counts: Mutex<[usize; START_UPDATE_COUNT]>,
+}
+
+/// Slots that count in a [`SlotLoad`] until they are dropped.
+pub struct CountedSlots {
+    load: Arc<SlotLoad>,
+    slot_count: usize,
+}
+
+impl CountedSlots {
+    pub fn slot_count(&self) -> usize {
+        self.slot_count
+    }
+}
+
+impl Drop for CountedSlots {
+    fn drop(&mut self) {
+        (self.load.slot_count).fetch_sub(self.slot_count, Ordering::Relaxed);
+    }
+}
+
+impl SlotLoad {
+    pub fn new(slot_limit: usize) -> Arc<Self> {
+        let load = Arc::new(Self {
+            slot_count: AtomicUsize::new(0),
+            slot_limit: AtomicUsize::new(0),
+            starts: Semaphore::new(0),
+            start_counts: Mutex::default(),
+        });
+        load.update_limit(slot_limit);
+        load
+    }
+
+    pub fn slot_count(&self) -> usize {
+        self.slot_count.load(Ordering::Relaxed)
+    }
+
+    pub fn count_slots(self: &Arc<Self>, slot_count: usize) -> CountedSlots {
+        self.slot_count.fetch_add(slot_count, Ordering::Relaxed);
+        CountedSlots {
+            load: self.clone(),
+            slot_count,
         }
-        (self.busy_since).is_some_and(|start| now >= start + 2 * max_duration)
-            || (self.long_periods).is_some_and(|(count, end)| count >= 2 && now < end + self.epoch)
-            || (self.late_since).is_some_and(|start| now >= start + BACKLOG_DURATION)
+    }
+
+    /// Sets the limit, and lets further wallets start.
+    pub fn update_limit(&self, slot_limit: usize) {
+        self.slot_limit.store(slot_limit, Ordering::Relaxed);
+        let mut counts = self.start_counts.lock().expect("no holder panics");
+        // A cancelled request can return permits of an earlier update.
+        counts[0] = counts[0].saturating_sub(self.starts.forget_permits(usize::MAX));
+        let expected_count = self.slot_count() + SLOTS_PER_START * counts.iter().sum::<usize>();
+        counts.rotate_right(1);
+        counts[0] = slot_limit.saturating_sub(expected_count) / SLOTS_PER_START;
+        self.starts.add_permits(counts[0]);
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.slot_count() >= self.slot_limit.load(Ordering::Relaxed)
+    }
+
+    /// Tells whether the process takes another cohort of an entry gateway.
+    pub fn has_cohort_capacity(&self) -> bool {
+        let slot_limit = self.slot_limit.load(Ordering::Relaxed);
+        self.slot_count() < slot_limit + slot_limit / COHORT_MARGIN_DIVISOR
+    }
+
+    /// Returns once a wallet's stream with `slot_count` slots may start.
+    pub async fn wait_for_start(&self, slot_count: usize) {
+        let permits = self.starts.acquire_many(slot_count as u32).await;
+        permits.expect("the semaphore stays open").forget();
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use futures::FutureExt;
+
     use super::*;
 
+    const EPOCH: Duration = Duration::from_secs(1);
+    const STEP: Duration = Duration::from_millis(100);
+
     #[test]
-    fn process_is_full_while_its_live_passes_or_its_timers_stay_late() {
-        let (mut meter, start) = (LoadMeter::new(Duration::from_secs(1)), Instant::now());
-        for (time_ms, timer_delay_ms, is_busy, expected) in [
-            (0, 0, true, false),
-            (350, 0, false, false),
-            (400, 0, true, false),
-            (750, 0, false, true),
-            (800, 0, true, true),
-            (900, 0, false, false),
-            (1200, 0, true, false),
-            (1800, 0, true, true),
-            (1850, 0, false, false),
-            (5000, 3000, false, false),
-            (5100, 1, false, false),
-            (5500, 80, false, false),
-            (6500, 80, false, true),
-            (6600, 1, false, false),
+    fn limit_follows_the_capacity_but_not_a_burst() {
+        let mut meter = LoadMeter::new(EPOCH);
+        // For how many steps the process has which slots and utilization, and the limit after them.
+        for (step_count, slot_count, utilization, expected) in [
+            (32, 0, 0.0, 3800..3900),
+            (8, 20_000, 0.425, 40_000..41_000),
+            (24, 30_000, 1.0, 40_000..41_000),
+            (8, 30_000, 1.0, 25_000..25_500),
+            (32, 10, 1.0, 1024..1025),
         ] {
-            let now = start + Duration::from_millis(time_ms);
-            meter.record_timer(now - Duration::from_millis(timer_delay_ms), now);
-            assert_eq!(meter.update(is_busy, now), expected, "time_ms={time_ms}");
+            for _ in 0..step_count {
+                meter.record_sample(STEP, STEP.mul_f64(utilization), slot_count);
+            }
+            let slot_limit = meter.slot_limit();
+            assert!(expected.contains(&slot_limit), "slot_limit={slot_limit}");
         }
+    }
+
+    /// Every process gets the same wallets, so each start becomes 4 slots, 4 steps later, for 30 s.
+    #[test]
+    fn unlimited_demand_fills_most_of_the_capacity_and_never_exceeds_it() {
+        const CAPACITY: usize = 20_000;
+        let mut meter = LoadMeter::new(EPOCH);
+        let load = SlotLoad::new(meter.slot_limit());
+        let (mut start_counts, mut cohorts) = (VecDeque::from([0; 4]), VecDeque::new());
+        let mut slot_counts = Vec::new();
+        for _ in 0..1200 {
+            let starts = std::iter::from_fn(|| load.wait_for_start(1).now_or_never());
+            start_counts.push_back(starts.count());
+            cohorts.push_front(load.count_slots(4 * start_counts.pop_front().unwrap()));
+            cohorts.truncate(300);
+            let slot_count = load.slot_count();
+            let utilization = 0.05 + 0.95 * slot_count as f64 / CAPACITY as f64;
+            meter.record_sample(STEP, STEP.mul_f64(utilization), slot_count);
+            load.update_limit(meter.slot_limit());
+            slot_counts.push(slot_count);
+        }
+        let mean_count = slot_counts[100..].iter().sum::<usize>() / 1100;
+        let max_count = slot_counts.into_iter().max().unwrap();
+        assert!(
+            mean_count >= CAPACITY * 4 / 5 && max_count <= CAPACITY,
+            "mean_count={mean_count} max_count={max_count}"
+        );
     }
 }

@@ -57,6 +57,8 @@ const MAX_TOTAL_SLOT_COUNT: usize = 1 << 18;
 const MAX_NEW_MEMBER_COUNT: usize = 8192;
 /// A stream ends if its wallet leaves this many replies unread.
 const MAX_UNSENT_REPLY_COUNT: usize = 16;
+/// A request waits for at most this percentage of an epoch while many others start.
+const START_EPOCH_PERCENTAGE: u32 = 50;
 
 type Task = Result<Infallible, GatewayError>;
 
@@ -234,14 +236,27 @@ impl RecordService {
         }
     }
 
-    /// Refuses new queries while the process is full, so that the running ones stay on time.
-    fn check_load(&self) -> Result<(), ApiError> {
-        if self.passes.progress().is_full {
-            self.count_refusal("late");
-            let detail = "the gateway's streams of records are late".into();
-            return Err(ApiError::Overloaded { detail });
+    /// Refuses a wallet's query beyond the limit on slots, so that the running ones stay on time.
+    async fn admit_stream(&self, slot_count: usize) -> Result<(), ApiError> {
+        let (load, max_delay) = (
+            &self.passes.load,
+            self.state.epoch * START_EPOCH_PERCENTAGE / 100,
+        );
+        if load.is_full()
+            || timeout(max_delay, load.wait_for_start(slot_count))
+                .await
+                .is_err()
+        {
+            return Err(self.refuse_load());
         }
         Ok(())
+    }
+
+    fn refuse_load(&self) -> ApiError {
+        self.count_refusal("load");
+        let detail =
+            "the gateway has as many streams of records as its cores can serve on time".into();
+        ApiError::Overloaded { detail }
     }
 
     fn reserve_slots(
@@ -269,6 +284,7 @@ impl RecordService {
     async fn check_request(
         &self,
         request: &RecordRequest,
+        slot_count: usize,
     ) -> Result<Option<BoxStream<'static, RecordReply>>, ApiError> {
         let refuse_as_entry = || {
             self.count_refusal("entry_failed");
@@ -292,9 +308,14 @@ impl RecordService {
         if !self.state.read_ledger().can_start_stream(request) {
             return Ok(Some(self.stream_checkpoints(request)));
         }
-        let (cause, peer_index) = match self.peers.conditions().check_admission(&request.peers) {
-            Admission::Start => return self.check_load().map(|()| None),
+        let admission = self.peers.conditions().check_admission(&request.peers);
+        let (cause, peer_index) = match admission {
+            Admission::Start => return self.admit_stream(slot_count).await.map(|()| None),
             Admission::ReplacePeer(index) => ("peer_replaced", index as u8),
+            // The wallet backs off, instead of trying every choice of peers.
+            Admission::WaitForPeer(_) if self.passes.load.is_full() => {
+                return Err(self.refuse_load());
+            }
             Admission::WaitForPeer(index) => ("peer_failed", index as u8),
             Admission::WaitForNetwork => return Err(refuse_as_entry()),
         };
@@ -343,7 +364,7 @@ impl records_server::Records for RecordService {
         let request: RecordRequest = decode_request(request.get_ref())?;
         let slot_count = request.count_slots().map_err(convert_error)?;
         let reservation = self.reserve_slots(&quota, slot_count)?;
-        if let Some(replies) = self.check_request(&request).await? {
+        if let Some(replies) = self.check_request(&request, slot_count).await? {
             let replies = replies.map(move |reply| {
                 let _ = &reservation;
                 Ok(Payload::from_value(&reply))
@@ -383,7 +404,9 @@ impl records_server::Records for RecordService {
             );
             return Err(ApiError::Rejected { detail }.into());
         }
-        self.check_load()?;
+        if !self.passes.load.has_cohort_capacity() {
+            return Err(self.refuse_load().into());
+        }
         let (reservation, identity) = (
             self.reserve_slots(&quota, slot_count)?,
             self.identity.clone(),

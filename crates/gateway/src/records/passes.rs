@@ -13,7 +13,7 @@ use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, MissedTickBehavior, interval, timeout};
 
-use super::load::LoadMeter;
+use super::load::{BusyClock, LoadMeter, SlotLoad};
 use super::schedule::{Cursor, PassId, PassSchedule, StreamClass};
 use super::{RecordState, Task};
 use crate::tables::convert_error;
@@ -22,7 +22,9 @@ use crate::tables::convert_error;
 const HEARTBEATS_PER_EPOCH: u32 = 2;
 /// A stream of progress has at least this many.
 const REPORTS_PER_EPOCH: u32 = 4;
+/// The limit on slots is updated as often.
 const SWEEPS_PER_EPOCH: u32 = 10;
+const LOAD_SAMPLES_PER_EPOCH: u32 = 50;
 /// The passes leave out a stream that has this many unread answers.
 const MAX_UNREAD_ANSWER_COUNT: usize = 8;
 
@@ -35,6 +37,7 @@ pub struct PassQueue {
     epoch: Duration,
     new_cursors: mpsc::UnboundedSender<StreamCursor>,
     progress: watch::Receiver<GatewayProgress>,
+    pub load: Arc<SlotLoad>,
 }
 
 struct StreamCursor {
@@ -70,16 +73,19 @@ impl PassQueue {
     ) -> Self {
         let ((new_cursors, receiver), epoch) = (mpsc::unbounded_channel(), records.epoch);
         let (sender, progress) = watch::channel(GatewayProgress::default());
+        let load = SlotLoad::new(LoadMeter::new(epoch).slot_limit());
         tasks.spawn(dispatch_passes(
             records,
             scheduler.clone(),
             receiver,
             sender,
+            load.clone(),
         ));
         Self {
             epoch,
             new_cursors,
             progress,
+            load,
         }
     }
 
@@ -107,12 +113,13 @@ impl PassQueue {
             mpsc::channel(MAX_UNREAD_ANSWER_COUNT),
             shares.first_position(),
         );
+        let slots = self.load.count_slots(shares.total_slot_count());
         // The send fails only while the gateway is stopping.
         let add_cursor = move |position| {
             drop(new_cursors.send(StreamCursor {
                 position,
                 created_at: Instant::now(),
-                slot_count: shares.total_slot_count(),
+                slot_count: slots.slot_count(),
                 shares: Arc::downgrade(&shares),
                 answers: sender.clone(),
             }))
@@ -141,13 +148,19 @@ async fn dispatch_passes(
     scheduler: Arc<Scheduler>,
     mut new_cursors: mpsc::UnboundedReceiver<StreamCursor>,
     progress: watch::Sender<GatewayProgress>,
+    load: Arc<SlotLoad>,
 ) -> Task {
     let core_count = std::thread::available_parallelism().map_or(1, NonZero::get);
     let (mut schedule, mut passes) = (PassSchedule::default(), JoinSet::new());
     let (mut table_ends, mut meter) =
         (records.table_end.subscribe(), LoadMeter::new(records.epoch));
-    let mut sweep_timer = interval(records.epoch / SWEEPS_PER_EPOCH);
-    sweep_timer.set_missed_tick_behavior(MissedTickBehavior::Skip);
+    let mut busy_clock = BusyClock::new();
+    let [mut sweep_timer, mut sample_timer] =
+        [SWEEPS_PER_EPOCH, LOAD_SAMPLES_PER_EPOCH].map(|count| {
+            let mut timer = interval(records.epoch / count);
+            timer.set_missed_tick_behavior(MissedTickBehavior::Skip);
+            timer
+        });
     let find_current_end = |position| find_table_end(&records.read_ledger(), position);
     loop {
         tokio::select! {
@@ -156,8 +169,13 @@ async fn dispatch_passes(
                 let (pass, cursors) = result??;
                 schedule.finish_pass(pass, cursors, find_current_end);
             }
-            due_time = sweep_timer.tick() => {
-                meter.record_timer(due_time, Instant::now());
+            due_time = sample_timer.tick() => {
+                let (duration, busy_time) = busy_clock.take_sample(due_time);
+                meter.record_sample(duration, busy_time, load.slot_count());
+            }
+            _ = sweep_timer.tick() => {
+                load.update_limit(meter.slot_limit());
+                records.metrics.record_slot_limit.set(meter.slot_limit() as i64);
                 schedule.retain_cursors(|cursor: &StreamCursor| !cursor.answers.is_closed());
                 schedule.start_sweeps();
             }
@@ -186,10 +204,14 @@ async fn dispatch_passes(
         }
         let table_end = ledger.get_table_end();
         let answered_position = schedule.get_answered_position(table_end);
-        let is_busy = answered_position < table_end;
+        // Every wait is delayed while a live pass remains, however few cores it uses.
+        busy_clock.set_pass_share(match answered_position < table_end {
+            true => 1.0,
+            false => passes.len() as f64 / core_count as f64,
+        });
         let report = GatewayProgress {
             answered_position,
-            is_full: meter.update(is_busy, Instant::now()),
+            is_full: load.is_full(),
         };
         progress.send_if_modified(|old| std::mem::replace(old, report) != report);
     }
