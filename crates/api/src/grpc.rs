@@ -11,6 +11,7 @@ use bytes::Bytes;
 use hyper_util::client::legacy::connect::{HttpConnector, dns::Name};
 use hyper_util::rt::TokioIo;
 use shardnote_protocol::chain::NetworkId;
+use tokio::io::BufReader;
 use tokio::time::sleep;
 use tokio_socks::tcp::Socks5Stream;
 use tokio_util::io::{InspectReader, InspectWriter};
@@ -39,6 +40,8 @@ use crate::{
 /// Each HTTP/2 frame costs its sender a system call. Wallets keep the default of 16 KiB, because they see
 /// the progress of a slow link only in whole frames.
 const GATEWAY_FRAME_BYTES: u32 = 128 << 10;
+/// Without a buffer, TLS makes one system call for each 4 KiB that a gateway receives.
+const GATEWAY_READ_BUFFER_BYTES: usize = 64 << 10;
 
 /// How a client connects.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -208,6 +211,9 @@ pub(crate) fn create_connection(
             let resolve_name = move |name: Name| resolver.clone().resolve_host(name.to_string());
             let mut connector = HttpConnector::new_with_resolver(tower::service_fn(resolve_name));
             connector.enforce_http(false);
+            // Every read bypasses a buffer of 1 byte.
+            let buffer_size =
+                (options.credentials.as_ref()).map_or(1, |_| GATEWAY_READ_BUFFER_BYTES);
             let counter = options.tcp_byte_counter.clone();
             let count_bytes = move |bytes: &[u8]| {
                 if let Some(ByteCounter(count)) = &counter {
@@ -217,7 +223,8 @@ pub(crate) fn create_connection(
             MapResponse::new(connector, move |stream: TokioIo<tokio::net::TcpStream>| {
                 // It fails only on a closed socket, which the first request reports.
                 crate::tcp::configure_stream(stream.inner()).ok();
-                let reader = InspectReader::new(stream.into_inner(), count_bytes.clone());
+                let reader = BufReader::with_capacity(buffer_size, stream.into_inner());
+                let reader = InspectReader::new(reader, count_bytes.clone());
                 TokioIo::new(InspectWriter::new(reader, count_bytes))
             })
         }),
