@@ -59,6 +59,8 @@ const MAX_NEW_MEMBER_COUNT: usize = 8192;
 const MAX_UNSENT_REPLY_COUNT: usize = 16;
 /// A request waits for at most this percentage of an epoch while many others start.
 const START_EPOCH_PERCENTAGE: u32 = 50;
+/// The tables of 3.5 s at the peak, which is longer than a failover takes.
+const CATCH_UP_BYTE_COUNT: usize = 48 << 20;
 
 type Task = Result<Infallible, GatewayError>;
 
@@ -123,14 +125,15 @@ impl RecordState {
     /// Returns how long the root block of the table after `answered_position` has waited, or else that
     /// of the newest seal; or how long the streams that catch up have waited, if that is longer.
     fn measure_delay(&self, answered_position: u64) -> Duration {
-        let read_time =
-            |time_ms: &AtomicU64| Duration::from_millis(time_ms.load(Ordering::Relaxed));
-        let (built_at, now) = (
-            self.read_ledger().find_build_time(answered_position),
-            self.measure_age(),
-        );
-        (read_time(&self.feed_delay_ms) + (now - built_at.unwrap_or(now)))
-            .max(read_time(&self.catch_up_deadline_ms).saturating_sub(now))
+        let built_at = self.read_ledger().find_build_time(answered_position);
+        let pass_delay = built_at.map_or(Duration::ZERO, |time| self.measure_age() - time);
+        (Duration::from_millis(self.feed_delay_ms.load(Ordering::Relaxed)) + pass_delay)
+            .max(self.measure_catch_up_delay())
+    }
+
+    fn measure_catch_up_delay(&self) -> Duration {
+        Duration::from_millis(self.catch_up_deadline_ms.load(Ordering::Relaxed))
+            .saturating_sub(self.measure_age())
     }
 
     /// Records that a stream is still catching up after `delay`.
@@ -146,7 +149,7 @@ impl RecordState {
         }
         let mut ledger = self.write_ledger();
         let _old_tables = ledger.append_seal(seal, self.measure_age());
-        let (end, byte_count) = (ledger.get_table_end(), ledger.count_table_bytes());
+        let (end, byte_count) = (ledger.get_table_end(), ledger.count_table_bytes(0));
         drop(ledger);
         self.metrics.record_table_bytes.set(byte_count as i64);
         if let Some(time) = arrival_time {
@@ -236,20 +239,16 @@ impl RecordService {
         }
     }
 
-    /// Refuses a wallet's query beyond the limit on slots, so that the running ones stay on time.
-    async fn admit_stream(&self, slot_count: usize) -> Result<(), ApiError> {
-        let (load, max_delay) = (
-            &self.passes.load,
-            self.state.epoch * START_EPOCH_PERCENTAGE / 100,
-        );
-        if load.is_full()
-            || timeout(max_delay, load.wait_for_start(slot_count))
-                .await
-                .is_err()
-        {
+    /// Refuses a wallet's query beyond the limit on slots, so that the running ones stay on time. One
+    /// that is far behind counts several times, and needs earlier such queries to have caught up.
+    async fn admit_stream(&self, position: u64, slot_count: usize) -> Result<(), ApiError> {
+        let (load, epoch) = (&self.passes.load, self.state.epoch);
+        let weight = 1 + self.state.read_ledger().count_table_bytes(position) / CATCH_UP_BYTE_COUNT;
+        if load.is_full() || weight > 1 && self.state.measure_catch_up_delay() > epoch {
             return Err(self.refuse_load());
         }
-        Ok(())
+        let start = load.wait_for_start(weight * slot_count);
+        (timeout(epoch * START_EPOCH_PERCENTAGE / 100, start).await).map_err(|_| self.refuse_load())
     }
 
     fn refuse_load(&self) -> ApiError {
@@ -310,7 +309,12 @@ impl RecordService {
         }
         let admission = self.peers.conditions().check_admission(&request.peers);
         let (cause, peer_index) = match admission {
-            Admission::Start => return self.admit_stream(slot_count).await.map(|()| None),
+            Admission::Start => {
+                return self
+                    .admit_stream(request.next_position, slot_count)
+                    .await
+                    .map(|()| None);
+            }
             Admission::ReplacePeer(index) => ("peer_replaced", index as u8),
             // The wallet backs off, instead of trying every choice of peers.
             Admission::WaitForPeer(_) if self.passes.load.is_full() => {

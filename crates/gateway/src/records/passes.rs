@@ -1,6 +1,5 @@
 //! Runs the passes over record tables, and streams their answers.
 
-use std::num::NonZero;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -9,6 +8,7 @@ use shardnote_api::server::{Priority, Scheduler};
 use shardnote_api::{ApiError, ResponseStream};
 use shardnote_pir::operator::records::{CohortShares, RecentLedger, RecordTable, answer_cohorts};
 use shardnote_pir::{GatewayProgress, MAX_STREAM_EPOCH_COUNT, TableAnswer};
+use tokio::runtime::Handle;
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, MissedTickBehavior, interval, timeout};
@@ -150,7 +150,7 @@ async fn dispatch_passes(
     progress: watch::Sender<GatewayProgress>,
     load: Arc<SlotLoad>,
 ) -> Task {
-    let core_count = std::thread::available_parallelism().map_or(1, NonZero::get);
+    let core_count = Handle::current().metrics().num_workers();
     let (mut schedule, mut passes) = (PassSchedule::default(), JoinSet::new());
     let (mut table_ends, mut meter) =
         (records.table_end.subscribe(), LoadMeter::new(records.epoch));
@@ -183,8 +183,10 @@ async fn dispatch_passes(
         }
         let ledger = records.read_ledger();
         let find_end = |position| find_table_end(&ledger, position);
+        // Streams that catch up leave half of the cores to the connections.
         while passes.len() < core_count
-            && let Some((pass, cursors)) = schedule.start_pass(find_end)
+            && let Some((pass, cursors)) =
+                schedule.start_pass(2 * passes.len() < core_count, find_end)
         {
             let (table, records) = (ledger.find_table(pass.position), records.clone());
             let run = move || match table.map_err(convert_error) {

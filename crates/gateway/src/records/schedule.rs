@@ -101,13 +101,16 @@ impl<T: Cursor> PassSchedule<T> {
         }
     }
 
-    /// Returns the next pass with its streams.
+    /// Returns the next pass with its streams, which are live unless `may_catch_up` is set.
     pub fn start_pass(
         &mut self,
+        may_catch_up: bool,
         find_end: impl Fn(u64) -> Option<u64>,
     ) -> Option<(PassId, Vec<T>)> {
         let classes = [StreamClass::Live, StreamClass::Recent, StreamClass::Old];
-        (classes.into_iter()).find_map(|class| self.0[class as usize].start_pass(class, &find_end))
+        (classes.into_iter())
+            .filter(|&class| may_catch_up || class == StreamClass::Live)
+            .find_map(|class| self.0[class as usize].start_pass(class, &find_end))
     }
 
     /// `cursors` are the streams of `pass` that continue, at their new positions.
@@ -202,7 +205,7 @@ mod tests {
     /// streams of each.
     fn run_round(schedule: &mut PassSchedule<(u64, usize)>, table_end: u64) -> Vec<(u64, usize)> {
         let find_end = create_finder(table_end);
-        let passes = Vec::from_iter(std::iter::from_fn(|| schedule.start_pass(find_end)));
+        let passes = Vec::from_iter(std::iter::from_fn(|| schedule.start_pass(true, find_end)));
         Vec::from_iter(passes.into_iter().map(|(pass, mut cursors)| {
             let summary = (pass.position / 10, cursors.len());
             (cursors.iter_mut()).for_each(|cursor| cursor.0 = find_end(cursor.0).unwrap());

@@ -16,6 +16,9 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 const TIMEOUT: Duration = Duration::from_secs(3);
 const BACKOFF: Duration = Duration::from_secs(10);
 const FAULT_PAUSE: Duration = Duration::from_millis(100);
+/// After this many refusals, a wallet pauses before each stream. The mean pause doubles up to 2 s.
+const UNDELAYED_REFUSAL_COUNT: usize = 2;
+const FIRST_REFUSAL_PAUSE: Duration = Duration::from_millis(250);
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 
 enum Fault {
@@ -123,6 +126,12 @@ impl Wallet {
                     Fault::Peer(_) => "peer",
                     Fault::Expired => "expired",
                 });
+                let is_refusal = |cause: &&&str| ["peer", "refused"].contains(cause);
+                let refusal_count = self.fault_causes.iter().filter(is_refusal).count();
+                if let Some(exponent) = refusal_count.checked_sub(UNDELAYED_REFUSAL_COUNT + 1) {
+                    let factor = f64::from(1 << exponent.min(3)) * rand::random_range(0.5..1.5);
+                    sleep(FIRST_REFUSAL_PAUSE.mul_f64(factor)).await;
+                }
                 let suspect = match fault {
                     Fault::Expired if std::mem::replace(&mut self.has_expired, true) => {
                         return None;

@@ -160,9 +160,10 @@ impl RecentLedger {
         (self.build_times.get(self.count_tables_before(position))).copied()
     }
 
-    /// Returns the size of all tables.
-    pub fn count_table_bytes(&self) -> usize {
-        self.tables.iter().map(|table| table.byte_count()).sum()
+    /// Returns the size of the tables that end after `position`.
+    pub fn count_table_bytes(&self, position: u64) -> usize {
+        let tables = self.tables.range(self.count_tables_before(position)..);
+        tables.map(|table| table.byte_count()).sum()
     }
 
     /// Returns the timestamp of the last seal of the table of `answer`, if that table is kept.
