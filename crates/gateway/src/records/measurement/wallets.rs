@@ -197,12 +197,13 @@ impl Wallet {
             Ok(Err(_)) => return Fault::Entry("refused"),
             Err(_) => return Fault::Entry("unreachable"),
         };
-        let (mut reply_timeout, mut unread_mint) = (TIMEOUT, None);
+        let (mut reply_timeout, mut unread_mint, mut answered_at) = (TIMEOUT, None, None);
         let fault = loop {
             match timeout(reply_timeout, replies.next()).await {
                 Ok(Some(Ok(RecordReply::Update(update)))) => {
                     if !update.answers.is_empty() {
                         (self.fault_count, self.has_expired) = (0, false);
+                        answered_at = Some(Instant::now());
                     }
                     let seal = update.proof.header.shard_summary().unwrap().1.minted_seal;
                     self.accept_update(&query, *update);
@@ -210,6 +211,10 @@ impl Wallet {
                         .into_iter()
                         .flatten()
                         .find(|seal| seal.leaf_count > self.next_position);
+                    let max_lag = match answered_at {
+                        Some(time) if time.elapsed() < TIMEOUT => 3 * TIMEOUT,
+                        _ => max_lag,
+                    };
                     if unread_mint.is_some_and(|unread| {
                         Duration::from_millis(seal.active_time_ms - unread.active_time_ms)
                             > self.withheld_timeout
