@@ -175,8 +175,11 @@ pub(crate) fn create_connection(
         .http2_keep_alive_interval(KEEPALIVE_INTERVAL)
         .keep_alive_timeout(KEEPALIVE_TIMEOUT);
     let server = (options.credentials.as_ref()).map(|credentials| credentials.server);
+    // Every read bypasses a buffer of 1 byte.
+    let mut buffer_size = 1;
     if matches!(server, Some(ServerId::Gateway(_))) {
         endpoint = endpoint.max_frame_size(GATEWAY_FRAME_BYTES);
+        buffer_size = GATEWAY_READ_BUFFER_BYTES;
     }
     let default_port = match endpoint.uri().scheme_str() {
         Some("https") => {
@@ -211,9 +214,6 @@ pub(crate) fn create_connection(
             let resolve_name = move |name: Name| resolver.clone().resolve_host(name.to_string());
             let mut connector = HttpConnector::new_with_resolver(tower::service_fn(resolve_name));
             connector.enforce_http(false);
-            // Every read bypasses a buffer of 1 byte.
-            let buffer_size =
-                (options.credentials.as_ref()).map_or(1, |_| GATEWAY_READ_BUFFER_BYTES);
             let counter = options.tcp_byte_counter.clone();
             let count_bytes = move |bytes: &[u8]| {
                 if let Some(ByteCounter(count)) = &counter {

@@ -45,7 +45,6 @@ pub struct WorkloadMetrics {
     pub updated: StageHistogram,
     pub record_slots: Gauge,
     pub record_slot_limit: Gauge,
-    pub record_table_bytes: Gauge,
     pub record_streams: Counter,
     pub record_stream_ends: CauseCounters,
     pub record_refusals: CauseCounters,
@@ -177,11 +176,6 @@ impl WorkloadMetrics {
             "slot_limit",
             "Slots that the process can serve on time, by its recent utilization",
             self.record_slot_limit.clone(),
-        );
-        registry.register(
-            "table_bytes",
-            "Memory of the record tables that are kept",
-            self.record_table_bytes.clone(),
         );
         registry.register(
             "streams",

@@ -22,6 +22,7 @@ use shardnote_api::proto::{Payload, records_server};
 use shardnote_api::server::ConnectionQuota;
 use shardnote_api::service::{PayloadStream, decode_request, get_client_quota};
 use shardnote_api::{ApiError, ClientOptions};
+use shardnote_health::CacheGauge;
 use shardnote_pir::messages::PeerFailure;
 use shardnote_pir::operator::OperatorIdentity;
 use shardnote_pir::operator::records::{
@@ -103,6 +104,7 @@ pub struct RecordService {
     new_members: mpsc::Sender<NewMember>,
     /// Each slot counts as one byte.
     capacity: SharedCapacity,
+    _table_gauge: CacheGauge,
 }
 
 impl RecordState {
@@ -149,9 +151,8 @@ impl RecordState {
         }
         let mut ledger = self.write_ledger();
         let _old_tables = ledger.append_seal(seal, self.measure_age());
-        let (end, byte_count) = (ledger.get_table_end(), ledger.count_table_bytes(0));
+        let end = ledger.get_table_end();
         drop(ledger);
-        self.metrics.record_table_bytes.set(byte_count as i64);
         if let Some(time) = arrival_time {
             (self.feed_delay_ms).store(time.elapsed().as_millis() as u64, Ordering::Relaxed);
         }
@@ -228,7 +229,10 @@ impl RecordService {
         let (new_members, receiver) = mpsc::channel(MAX_NEW_MEMBER_COUNT);
         tasks.spawn(Arc::new(runner).start_cohorts(receiver));
         let scheduler = workers.scheduler.clone();
+        let gauge_state = state.clone();
+        let read_size = move || gauge_state.read_ledger().count_table_bytes(0) as u64;
         Self {
+            _table_gauge: CacheGauge::register("record_tables", read_size),
             tail: TailService::start(state.clone(), ledger, peers.clone(), scheduler, tasks),
             state,
             identity: Arc::new(OperatorIdentity::new(*genesis.id(), operator_key.clone())),

@@ -32,6 +32,10 @@ use super::RecordService;
 use crate::monitoring::WorkloadMetrics;
 use crate::process::WorkerContext;
 
+/// That of the gateway's executable.
+#[global_allocator]
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
+
 const OPERATOR_COUNT: usize = 5;
 const WORKER_COUNT: usize = 2;
 /// The waits start evenly during these seals.

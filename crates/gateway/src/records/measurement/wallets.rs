@@ -213,11 +213,10 @@ impl Wallet {
                         .find(|seal| seal.leaf_count > self.next_position);
                     let max_lag = match answered_at {
                         Some(time) if time.elapsed() < TIMEOUT => 3 * TIMEOUT,
-                        _ => max_lag,
+                        _ => self.withheld_timeout,
                     };
                     if unread_mint.is_some_and(|unread| {
-                        Duration::from_millis(seal.active_time_ms - unread.active_time_ms)
-                            > self.withheld_timeout
+                        Duration::from_millis(seal.active_time_ms - unread.active_time_ms) > max_lag
                     }) {
                         self.withheld_timeout = 3 * TIMEOUT;
                         break Fault::Entry("withheld");
