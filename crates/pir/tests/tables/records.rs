@@ -484,3 +484,27 @@ fn late_entry_gateway_names_no_equally_late_peer() {
         assert_eq!(is_named, expected, "entry_delay_ms={entry_delay_ms}");
     }
 }
+
+/// The wallet gets the leaves 8 to 11 before their tick ends, and the first table ends after leaf 9.
+#[test]
+fn checkpoint_within_a_tick_of_two_tables_loses_no_record() {
+    let mut world = World::new(13);
+    let template = world.create_batch(4096);
+    let large_batches = [(); 8].map(|()| IndexedBatch {
+        outputs: template.outputs.clone(),
+        lookup_keys: Vec::from_iter((0..4096).map(|_| Some(world.rng.random()))),
+        tree: template.tree.clone(),
+    });
+    let small_batches = [(); 4].map(|()| world.create_batch(2));
+    let entries = large_batches.iter().map(|batch| get_entry(batch, 0));
+    let (keys, expected): (Vec<_>, Vec<_>) = entries.unzip();
+    let (mut wait, mut cohort) = world.start_wait(keys);
+    world.seal_batches(EPOCH_MS, &small_batches);
+    let mut actual = Vec::new();
+    for (delay_ms, batches) in [(100, &large_batches[..]), (EPOCH_MS, &[])] {
+        world.seal_batches(delay_ms, batches);
+        world.mint_seal();
+        actual.extend(wait.read_outputs(world.take_update(&mut cohort)));
+    }
+    assert_eq!(actual.len(), expected.len());
+}

@@ -5,6 +5,7 @@
 
 use std::sync::Arc;
 
+use rayon::prelude::*;
 use shardnote_protocol::{
     encryption::CompactOutput,
     field::FieldElement,
@@ -41,7 +42,7 @@ pub struct PreparedSeal {
     pub(super) first_position: u64,
     pub(super) leaf_hashes: Vec<FieldElement>,
     pub(super) statuses: Vec<ShardStatus>,
-    /// Those of the tick that the seal ends.
+    /// Those that the seal fills, and the last one of the tick that it ends.
     pub(super) tables: Vec<Arc<RecordTable>>,
 }
 
@@ -50,7 +51,7 @@ pub struct TableBuilder {
     interval_ms: u64,
     /// The interval of the previous seal, and the outputs of its seals.
     interval: Option<(u64, usize)>,
-    /// The leaves of the open tick. It is `None` until a seal is known to end a tick.
+    /// The leaves of the open table. It is `None` until a seal is known to end a tick.
     leaves: Option<Vec<TableLeaf>>,
 }
 
@@ -105,24 +106,38 @@ impl TableBuilder {
             return is_new_interval.then_some(prepared);
         };
         leaves.extend(new_leaves);
-        if earlier_count < QUIET_OUTPUT_COUNT {
-            prepared.tables = build_tables(&std::mem::take(leaves), header);
-        }
+        prepared.tables = build_tables(leaves, earlier_count < QUIET_OUTPUT_COUNT, header);
         Some(prepared)
     }
 }
 
-fn build_tables(mut leaves: &[TableLeaf], last_seal: &Header) -> Vec<Arc<RecordTable>> {
-    let mut tables = Vec::new();
-    while !leaves.is_empty() {
+/// Moves `leaves` into tables, except that the last table waits for the end of the tick.
+///
+/// A full table does not wait. An update may already hold the subtrees of the open tick, and a wallet
+/// cannot connect the records below a subtree that spans two tables.
+fn build_tables(
+    leaves: &mut Vec<TableLeaf>,
+    is_tick_end: bool,
+    last_seal: &Header,
+) -> Vec<Arc<RecordTable>> {
+    let (mut groups, mut rest) = (Vec::new(), &leaves[..]);
+    while !rest.is_empty() {
         let mut entry_count = 0;
-        let fitting_leaves = leaves.iter().take_while(|leaf| {
+        let fitting_leaves = rest.iter().take_while(|leaf| {
             entry_count += leaf.entry_count();
             entry_count <= MAX_RECORD_COUNT
         });
-        let (table_leaves, rest) = leaves.split_at(fitting_leaves.count().max(1));
-        tables.push(RecordTable::new(table_leaves, last_seal).into());
-        leaves = rest;
+        let (group, later_leaves) = rest.split_at(fitting_leaves.count().max(1));
+        if later_leaves.is_empty() && !is_tick_end {
+            break;
+        }
+        groups.push(group);
+        rest = later_leaves;
     }
+    let tables = groups
+        .into_par_iter()
+        .map(|group| RecordTable::new(group, last_seal).into());
+    let tables = tables.collect();
+    leaves.drain(..leaves.len() - rest.len());
     tables
 }
