@@ -34,7 +34,7 @@ use crate::{
 const MAX_DELAY_EPOCH_COUNT: u32 = 2;
 /// For this many epochs after it has left an entry gateway that withheld a table, a wallet gives the
 /// next one [`LAG_TIMEOUT_FACTOR`] times as long. A late peer that nobody can replace delays them all.
-/// So does a root's backlog, so an entry gateway that keeps delivering tables gets as long.
+/// So does a root's backlog, so an entry gateway that keeps delivering large tables gets as long.
 const LAG_MEMORY_EPOCH_COUNT: u32 = 30;
 const LAG_TIMEOUT_FACTOR: u32 = 3;
 /// The stream of one request is replaced after this many epochs, before operators end it.
@@ -81,8 +81,8 @@ pub(super) struct Listener {
     unread_mint: Option<(u64, u64)>,
     /// When an entry gateway has last withheld a table.
     withheld_at: Option<Duration>,
-    /// When an update has last had an answer from a table of the seals.
-    answered_at: Option<Duration>,
+    /// When an update has last had an answer from a large table.
+    large_answer_at: Option<Duration>,
     tail: TailProgress,
     /// When an update has skipped unminted blocks, until the caller takes it.
     pub tail_gap_at: Option<Duration>,
@@ -120,7 +120,7 @@ impl Listener {
             unreached_fence: None,
             unread_mint: None,
             withheld_at: None,
-            answered_at: None,
+            large_answer_at: None,
             tail_gap_at: None,
         }
     }
@@ -334,8 +334,8 @@ impl Listener {
         let (is_tail_long, has_tail_gap) = (update.is_tail_long, update.has_tail_gap);
         let received_at = self.received_at;
         let has_answers = !update.answers.is_empty() || !update.tail_answers.is_empty();
-        if !update.answers.is_empty() {
-            self.answered_at = Some(received_at);
+        if update.answers.iter().any(|answer| answer.is_table_large()) {
+            self.large_answer_at = Some(received_at);
         }
         let header = update.proof.header.clone();
         let is_verified = (self.updates)
@@ -386,7 +386,7 @@ impl Listener {
         let is_recent =
             |time: Option<Duration>, age| time.is_some_and(|time| self.received_at < time + age);
         let has_long_timeout =
-            is_recent(self.withheld_at, memory) || is_recent(self.answered_at, pool.timeout());
+            is_recent(self.withheld_at, memory) || is_recent(self.large_answer_at, pool.timeout());
         let timeout = pool.timeout()
             * if has_long_timeout {
                 LAG_TIMEOUT_FACTOR

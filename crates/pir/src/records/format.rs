@@ -33,7 +33,7 @@ pub(crate) const MAC_SIZE: usize = 8;
 /// add 96 bytes to each record, and save about 64 of each update at the peak.
 pub(crate) const MAX_SUBTREE_LEVEL: usize = 3;
 /// The most levels of a table's BLAKE3 tree.
-const MAX_DEPTH: u8 = 15;
+pub(super) const MAX_DEPTH: u8 = 15;
 /// The longest encoding of a [`RecordBody`].
 pub(crate) const BODY_SIZE: usize = INFO_OFFSET + 51;
 /// The offsets of fields in a [`RecordBody`].

@@ -7,7 +7,7 @@ use shardnote_protocol::{
     certificate::HeaderProof, chain::ShardId, field::FieldElement, spend_context::LeafCounts,
 };
 
-use super::format::TableHeader;
+use super::format::{MAX_DEPTH, TableHeader};
 use crate::messages::{PEER_COUNT, PeerFailure, SealedKey};
 
 /// Operators end a stream after this many epochs. A wallet replaces it earlier.
@@ -76,6 +76,11 @@ pub struct TableAnswer {
 }
 
 impl TableAnswer {
+    /// Tells whether the table has more than 16,384 records, as those of a root's backlog have.
+    pub fn is_table_large(&self) -> bool {
+        self.header.depth == MAX_DEPTH
+    }
+
     /// Returns the position after the table's last leaf.
     pub fn end_position(&self) -> u64 {
         self.header.end_position

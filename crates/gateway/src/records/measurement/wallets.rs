@@ -197,13 +197,15 @@ impl Wallet {
             Ok(Err(_)) => return Fault::Entry("refused"),
             Err(_) => return Fault::Entry("unreachable"),
         };
-        let (mut reply_timeout, mut unread_mint, mut answered_at) = (TIMEOUT, None, None);
+        let (mut reply_timeout, mut unread_mint, mut large_answer_at) = (TIMEOUT, None, None);
         let fault = loop {
             match timeout(reply_timeout, replies.next()).await {
                 Ok(Some(Ok(RecordReply::Update(update)))) => {
                     if !update.answers.is_empty() {
                         (self.fault_count, self.has_expired) = (0, false);
-                        answered_at = Some(Instant::now());
+                    }
+                    if update.answers.iter().any(|answer| answer.is_table_large()) {
+                        large_answer_at = Some(Instant::now());
                     }
                     let seal = update.proof.header.shard_summary().unwrap().1.minted_seal;
                     self.accept_update(&query, *update);
@@ -211,7 +213,7 @@ impl Wallet {
                         .into_iter()
                         .flatten()
                         .find(|seal| seal.leaf_count > self.next_position);
-                    let max_lag = match answered_at {
+                    let max_lag = match large_answer_at {
                         Some(time) if time.elapsed() < TIMEOUT => 3 * TIMEOUT,
                         _ => self.withheld_timeout,
                     };
