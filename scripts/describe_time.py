@@ -16,12 +16,16 @@ TIME_NAMES = ["user", "system", "run_queue", "disk"]
 
 @dataclass
 class Process:
-    """Times and the host's counters are for each second, and metrics for the whole period."""
+    """Times and the host's counters are for each second, and metrics for the whole period.
+
+    Gauges have their values at the end of the period.
+    """
 
     name: str
     times: dict[str, float]
     host: dict[str, float]
     metrics: dict[str, float]
+    gauges: dict[str, float]
 
     @property
     def tier(self) -> str:
@@ -53,7 +57,9 @@ def read_processes(path: Path, start: int, end: int) -> list[Process]:
         metrics = subtract(*pages, 1) if all(pages) else {}
         if times.get("user", -1) >= 0:
             host = subtract(last["host"], first["host"], end - start)
-            processes.append(Process(name, times, host, metrics))
+            resident_bytes = last["times"][name]["resident_bytes"]
+            gauges = last.get("gauges", {}).get(name, {}) | {"resident_bytes": resident_bytes}
+            processes.append(Process(name, times, host, metrics, gauges))
     return processes
 
 
@@ -115,6 +121,17 @@ def print_stages(tier: str, processes: list[Process], totals: dict[str, float]) 
         )
 
 
+def print_gauges(tiers: dict[str, list[Process]]) -> None:
+    """Prints sizes in MiB."""
+    print_header("Gauge at the end", "Processes: p50; p90; max")
+    for tier, processes in tiers.items():
+        for name in sorted({name for process in processes for name in process.gauges}):
+            unit = 2**20 if "_bytes" in name else 1
+            values = [process.gauges.get(name, 0) / unit for process in processes]
+            if max(values) >= 1:
+                print_row(f"{tier} {name.replace('_bytes', '_mib')}", format_spread(values, 0))
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--start", type=int, required=True, help="the second of a snapshot")
@@ -134,6 +151,7 @@ def main() -> None:
     print_header("Stage", "Count", "p50; p99 (ms)", "Processes' means: p50; p90; max", last)
     for tier, processes in tiers.items():
         print_stages(tier, processes, totals[tier])
+    print_gauges(tiers)
     if options.counters:
         print_header("Metric", "Increase")
         for tier, values in totals.items():

@@ -176,7 +176,9 @@ def build_run_command(
         0,
     ]
     arguments += ["--output", output_directory / f"part-{index}.json"]
-    arguments += ["--member-rate", options.member_rate] if options.member_rate else []
+    if options.member_rate:
+        arguments += ["--member-rate", options.member_rate]
+        arguments += ["--production-percent", options.production_percent]
     arguments += ["--wallet-pairs", options.wallet_pairs] if options.wallet_pairs else []
     arguments += ["--outage", f"none:{options.outage}"] if options.outage else []
     return build_command(options, *arguments)
@@ -247,7 +249,7 @@ def add_network_options(parser: argparse.ArgumentParser) -> None:
     }
     defaults |= {
         "node-hosts": 90,
-        "generator-hosts": 48,
+        "generator-hosts": 64,
         "nullifiers": NULLIFIER_COUNT,
         "accounts": ACCOUNT_COUNT,
     }
@@ -266,6 +268,7 @@ def add_load_options(parser: argparse.ArgumentParser) -> None:
     for option, default in {
         "rate": 20_000,
         "member-rate": 20_000,
+        "production-percent": 3,
         "wallet-pairs": 64,
         "seconds": 180,
     }.items():
@@ -319,6 +322,7 @@ def main() -> None:
     trial.set_defaults(
         rate=200, member_rate=10, wallet_pairs=2, seconds=30, outage="10:20", slow="0:30"
     )
+    trial.set_defaults(production_percent=50)
     options = parser.parse_args()
     options.function(options)
 

@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """Records how one host of a benchmark network spends its time. `describe_time.py` reads the result.
 
-Each line of the output is a snapshot of counters: the host's, and those of each local process.
+Each line of the output is a snapshot of the host's counters, and of the counters and gauges of each
+local process.
 """
 
 import argparse
@@ -22,6 +23,9 @@ STATE_INTERVAL_SECONDS = 0.23
 CPU_FIELDS = ["user", "nice", "system", "idle", "iowait", "irq", "softirq", "steal"]
 TICK_SECONDS = 1 / os.sysconf("SC_CLK_TCK")
 KEPT_METRIC = re.compile(r"^(shardnote_)?(node|gateway)_(\S*(stage_|_total|_sum|_count).*) (\S+)$")
+KEPT_GAUGE = re.compile(
+    r"^(shardnote_)?(node|gateway)_(\w*(_bytes|_slots|_connections|_streams)(\{.*\})?) (\S+)$"
+)
 OMITTED_METRIC = re.compile(r"\{chain=|simplex_|marshal_|broadcast_|backfill_|peer=")
 
 
@@ -50,15 +54,20 @@ def find_processes() -> dict[str, Path]:
     return processes
 
 
-def fetch_metrics(process: dict[str, Any], context: ssl.SSLContext) -> dict[str, float]:
+def fetch_metric_lines(process: dict[str, Any], context: ssl.SSLContext) -> list[str]:
     url = f"http{'s' * process.get('has_tls', False)}://{process['host']}:{process['port']}/metrics"
     try:
         with urllib.request.urlopen(url, timeout=2, context=context) as response:
             lines = response.read().decode().splitlines()
     except OSError:
-        return {}
-    matches = (KEPT_METRIC.match(line) for line in lines if not OMITTED_METRIC.search(line))
-    return {match[3]: float(match[5]) for match in matches if match and float(match[5])}
+        return []
+    return [line for line in lines if not OMITTED_METRIC.search(line)]
+
+
+def select_metrics(lines: list[str], pattern: re.Pattern[str]) -> dict[str, float]:
+    """Omits zeros. Group 3 of `pattern` is the name, and its last group the value."""
+    values = {match[3]: float(match.groups()[-1]) for match in map(pattern.match, lines) if match}
+    return {name: value for name, value in values.items() if value}
 
 
 def read_process_times(directory: Path) -> dict[str, float]:
@@ -113,8 +122,11 @@ def main() -> None:
                 values["disk"] = disk_seconds[name] * STATE_INTERVAL_SECONDS
             snapshot: dict[str, Any] = {"second": second, "host": read_host_counters()}
             names = [name for name in processes if name in servers]
-            pages = pool.map(lambda name: fetch_metrics(servers[name], context), names)
-            snapshot |= {"times": times, "metrics": dict(zip(names, pages, strict=True))}
+            pages = list(pool.map(lambda name: fetch_metric_lines(servers[name], context), names))
+            snapshot["times"] = times
+            for key, pattern in [("metrics", KEPT_METRIC), ("gauges", KEPT_GAUGE)]:
+                selections = (select_metrics(lines, pattern) for lines in pages)
+                snapshot[key] = dict(zip(names, selections, strict=True))
             print(json.dumps(snapshot), file=output, flush=True)
 
 

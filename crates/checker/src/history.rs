@@ -87,11 +87,23 @@ pub(crate) struct ReceiptInFlight {
     pub is_decided: bool,
 }
 
+/// A block of a shard that several checkers own. Together they must know all of its transactions.
+#[derive(Clone, Copy, Debug)]
+pub struct SharedBlock {
+    pub shard: ShardId,
+    pub timestamp_ms: u64,
+    pub transaction_count: u64,
+    /// The transactions whose openings this checker has.
+    pub known_count: u64,
+}
+
 /// What [`super::Checker::finish`] returns.
 pub struct History {
     /// In the order of submission.
     pub transfers: Vec<TransferRecord>,
     pub seals: Vec<SealRecord>,
+    /// Empty without [`super::Checker::share_shards`].
+    pub shared_blocks: Vec<SharedBlock>,
     pub end_ms: u64,
     /// How far a block's timestamp was ahead of the time of its observation, at most.
     pub max_timestamp_lead_ms: u64,

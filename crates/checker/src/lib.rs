@@ -26,7 +26,9 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 
 pub use health::{HealthReport, HealthSubject};
-pub use history::{History, NEVER, Outcome, SealRecord, TransferRecord, UnhealthyInterval};
+pub use history::{
+    History, NEVER, Outcome, SealRecord, SharedBlock, TransferRecord, UnhealthyInterval,
+};
 pub use invoices::PayeeView;
 pub use replicas::{MIN_REPLICA_COUNT, Replica};
 pub use segment::CheckedSegment;
@@ -124,6 +126,8 @@ pub struct Checker {
     invoices: InvoiceModel,
     events: Vec<Event>,
     refusal_times_ms: BTreeSet<u64>,
+    /// `None` unless other checkers own the same shards.
+    shared_blocks: Option<Vec<SharedBlock>>,
 }
 
 impl Origin {
@@ -197,8 +201,15 @@ impl Checker {
             invoices: InvoiceModel::default(),
             events: Vec::new(),
             refusal_times_ms: BTreeSet::new(),
+            shared_blocks: None,
             genesis,
         }
+    }
+
+    /// Declares that other checkers know the remaining transactions of the owned shards. An unknown
+    /// transaction is then only counted in [`History::shared_blocks`], and the caller compares the counts.
+    pub fn share_shards(&mut self) {
+        self.shared_blocks.get_or_insert_default();
     }
 
     /// Returns the genesis.
@@ -349,6 +360,7 @@ impl Checker {
         self.check_supply();
         History {
             transfers: self.transfers,
+            shared_blocks: self.shared_blocks.unwrap_or_default(),
             seals: self.root.into_seals(),
             end_ms: now_ms,
             receipts_in_flight: self.settlement.list_receipts_in_flight(),

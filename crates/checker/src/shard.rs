@@ -15,7 +15,7 @@ use shardnote_protocol::{
 };
 
 use super::{
-    Checker, Event, NoteLocation, Origin, Outcome, Property,
+    Checker, Event, NoteLocation, Origin, Outcome, Property, SharedBlock,
     notes::{ShortHash, Spend, shorten_hash},
     segment::ShardContents,
     settlement::SavedNote,
@@ -45,6 +45,8 @@ pub(crate) struct ShardModel {
     expiries: VecDeque<(Option<BlockTime>, TransactionId)>,
     /// The height of the last block that expired all earlier anchors, or 0.
     min_anchor_height: u64,
+    /// The value that the transactions of the shard's other owners have moved into notes.
+    foreign_value: i128,
 }
 
 impl ShardModel {
@@ -65,6 +67,7 @@ impl ShardModel {
             first_batch_index: 0,
             expiries: VecDeque::new(),
             min_anchor_height: 0,
+            foreign_value: 0,
         };
         if let Some(checkpoint) = origin.get_checkpoint(shard)
             && let Some((_, summary)) = checkpoint.proof.header.shard_summary()
@@ -93,7 +96,7 @@ impl ShardModel {
     }
 
     pub fn value_outside_notes(&self) -> i128 {
-        self.clear_total + self.opening_net_shielded
+        self.clear_total + self.opening_net_shielded + self.foreign_value
     }
 
     /// Returns whether the debit, if there is one, has the next nonce and fits the balance.
@@ -175,11 +178,12 @@ impl Checker {
             return;
         }
         let mut notes = Vec::new();
-        let mut first_output_index = 0;
+        let (mut first_output_index, mut known_count) = (0, 0);
         for (id, effects) in &contents.transactions {
             self.apply_public_effects(shard, id, effects);
             let outputs = self.open_transaction(now_ms, shard, id, effects);
-            for (index, (note, transfer_index)) in outputs.into_iter().enumerate() {
+            known_count += u64::from(outputs.is_some());
+            for (index, (note, transfer_index)) in outputs.into_iter().flatten().enumerate() {
                 if let Some(transfer_index) = transfer_index {
                     self.transfers[transfer_index].set_saved(now_ms);
                 }
@@ -195,6 +199,14 @@ impl Checker {
                 }
             }
             first_output_index += effects.outputs.len();
+        }
+        if let Some(blocks) = &mut self.shared_blocks {
+            blocks.push(SharedBlock {
+                shard,
+                timestamp_ms: header.context.timestamp_ms,
+                transaction_count: contents.transactions.len() as u64,
+                known_count,
+            });
         }
 
         let model = self.shards.get_mut(&shard).expect("the shard is owned");
@@ -255,14 +267,15 @@ impl Checker {
         }
     }
 
-    /// Spends the transaction's inputs. Returns its outputs, each with its transfer index.
+    /// Spends the transaction's inputs. Returns its outputs, each with its transfer index, or `None`
+    /// if they are unknown.
     fn open_transaction(
         &mut self,
         now_ms: u64,
         shard: ShardId,
         id: &TransactionId,
         effects: &Effects,
-    ) -> Vec<(Note, Option<usize>)> {
+    ) -> Option<Vec<(Note, Option<usize>)>> {
         let clear_gain = get_clear_gain(effects, self.genesis.fee.0);
         let create_spend = |commitments, outputs: &[(Note, _)]| {
             let output_values = outputs.iter().map(|(note, _)| i128::from(note.value));
@@ -282,7 +295,7 @@ impl Checker {
                     .add_request_output(now_ms, note, output.compact.commitment);
             }
             self.events.push(Event::Saved(*id));
-            return request.outputs;
+            return Some(request.outputs);
         }
         // A clear transfer has no outputs, and so needs no opening.
         let notes = match effects.outputs.is_empty() {
@@ -290,16 +303,21 @@ impl Checker {
             false => self.wallets.open_outputs(now_ms, effects),
         };
         let Some(notes) = notes else {
+            if self.shared_blocks.is_some() {
+                let model = self.shards.get_mut(&shard).expect("the shard is owned");
+                model.foreign_value -= clear_gain;
+                return None;
+            }
             self.violations.add(
                 Property::UnknownTransaction,
                 format!("shard-{shard} saved transaction {id}, which no client sent, or which was saved or had expired before"),
             );
-            return Vec::new();
+            return None;
         };
         let outputs: Vec<_> = notes.into_iter().map(|note| (note, None)).collect();
         self.wallets
             .defer_spend(create_spend(Vec::new(), &outputs), &effects.nullifiers);
-        outputs
+        Some(outputs)
     }
 
     fn expire_requests(&mut self, shard: ShardId, block: BlockTime) {

@@ -48,7 +48,7 @@ use crate::{
 const SCAN_DELAY_EPOCH_COUNT: u32 = 2;
 
 /// Rule FENCE-5: these fences only show whether a stream of records is current, so they are rare.
-const FENCE_INTERVAL_EPOCH_COUNT: u32 = 3;
+pub(crate) const FENCE_INTERVAL_EPOCH_COUNT: u32 = 3;
 
 /// Yields an item for each event of a followed transaction.
 type ProgressStream = BoxStream<'static, Result<()>>;

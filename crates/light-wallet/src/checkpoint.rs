@@ -23,7 +23,7 @@ use shardnote_wallet_core::{
 use crate::operators::{OperatorPool, QueryGroup};
 
 /// The most gateways that a wallet asks for a checkpoint that looks old.
-const COMPARED_GATEWAY_COUNT: usize = 3;
+pub(crate) const COMPARED_GATEWAY_COUNT: usize = 3;
 const TREES: [TreeKind; 2] = [TreeKind::Local, TreeKind::Receipt];
 
 /// A verified checkpoint, with the complete groups on the paths of the notes found under it.

@@ -36,7 +36,7 @@ use crate::{
 };
 
 /// A transaction that stays pending for this long causes a probe of the head, whatever the gateways say.
-const SYNC_DELAY_EPOCH_COUNT: u32 = 15;
+pub(crate) const SYNC_DELAY_EPOCH_COUNT: u32 = 15;
 /// Rule PRIV-3: a gateway can use up 3 timeouts after a transaction is saved. If the uniform wait
 /// ended meanwhile, only a same-shard payer would close the stream.
 pub(crate) const UNIFORM_WAIT_EPOCH_COUNT: u32 = 3 * TIMEOUT_EPOCH_COUNT + 1;

@@ -34,6 +34,8 @@ mod recovery;
 mod rounds;
 mod search;
 mod state;
+#[cfg(feature = "storeless")]
+pub mod storeless;
 mod sync;
 mod tables;
 mod tail;

@@ -36,6 +36,9 @@ pub struct LoadCommand {
     /// Of --rate, which defaults to it, the transfers per second that light wallets pay and wait for; only their proofs are simulated
     #[arg(long, value_name = "RATE", conflicts_with_all = ["trace", "balances"], value_parser = value_parser!(u64).range(1..=MAX_RATE))]
     member_rate: Option<u64>,
+    /// The percentage of --member-rate that production wallets make. Storeless wallets make the rest: they send the same calls, but verify and store nothing
+    #[arg(long, value_name = "PERCENT", requires = "member_rate", default_value_t = 100.0, value_parser = parse_percent)]
+    production_percent: f64,
     /// The pairs of light wallets of the whole network that pay invoices as `shardnote wallet` processes, with real proofs
     #[arg(long = "wallet-pairs", value_name = "N", conflicts_with_all = ["trace", "balances"], value_parser = value_parser!(u16).range(1..=1024))]
     wallet_pair_count: Option<u16>,
@@ -91,10 +94,10 @@ pub struct LoadCommand {
         help_heading = "Running network"
     )]
     network_directory: Option<PathBuf>,
-    /// The number of generators that share the run
+    /// The number of generators that share the run: at most the shard count, or 2 to 8 times that
     #[arg(long = "parts", value_name = "N", requires_all = ["network_directory", "part_index", "start_at", "output_path"], help_heading = "Running network")]
     part_count: Option<usize>,
-    /// This generator pays from the shards that equal this index modulo --parts
+    /// This generator pays from the shards that equal this index modulo --parts, or modulo the shard count if that is less
     #[arg(
         long = "part",
         value_name = "INDEX",
@@ -157,6 +160,15 @@ impl FromStr for Outage {
     }
 }
 
+fn parse_percent(text: &str) -> Result<f64> {
+    let percent = text.parse()?;
+    ensure!(
+        (0.0..=100.0).contains(&percent),
+        "expected a number from 0 to 100"
+    );
+    Ok(percent)
+}
+
 impl LoadCommand {
     /// Runs the load and returns the report.
     pub fn run(self) -> Result<Value> {
@@ -215,6 +227,7 @@ impl LoadCommand {
             let defaults = SyntheticTraffic::new(rate as f64, duration_ms);
             return Ok(Traffic::Synthetic(SyntheticTraffic {
                 member_transfers_per_second: member_rate as f64,
+                production_share: self.production_percent / 100.0,
                 lead_in_ms: self.member_rate.map_or(0, |_| LEAD_IN_MS),
                 lead_out_ms: self.member_rate.map_or(0, |_| LEAD_OUT_MS),
                 hot_shard_transfers_per_second: self.hot_shard_rate.map(f64::from),

@@ -15,6 +15,7 @@ mod metrics_client;
 pub mod network;
 mod node_metrics;
 mod replicas;
+mod sharer;
 pub mod simulator;
 mod wallets;
 pub mod workload;
@@ -47,6 +48,7 @@ use shardnote_protocol::{
     compact::Checkpoint,
     transaction::{Shape, TransactionId},
 };
+pub use sharer::Sharer;
 use tokio::{
     sync::mpsc::{Receiver, Sender, channel},
     task::JoinSet,
@@ -85,7 +87,8 @@ const SETUP_TIMEOUT_EPOCH_COUNT: u64 = 300;
 pub struct LoadOptions {
     pub traffic: Traffic,
     pub seed: u64,
-    /// This generator pays from the shards that equal `part_index` modulo `part_count`.
+    /// This generator pays from the shards that equal `part_index` modulo `part_count`. If that is a
+    /// multiple of the shard count, it shares the shard `part_index` modulo the shard count.
     pub part_index: usize,
     pub part_count: usize,
     /// Whether no transaction has been made on the network, so that it is checked from genesis.
@@ -119,6 +122,7 @@ pub struct LoadResult {
     pub duration_ms: u64,
     pub proving_delay_ms: u64,
     pub owned_shards: Vec<ShardId>,
+    pub sharer: Sharer,
     pub has_hot_shard: bool,
     pub counters: WorkloadCounters,
     /// See [`Workload::get_funds_waits_ms`].
@@ -127,7 +131,7 @@ pub struct LoadResult {
     pub wallet_latencies_ms: Vec<u32>,
     /// The mean number of busy cores of each role that runs on this machine.
     pub cpu_cores: BTreeMap<String, f64>,
-    /// The stages and counters of each tier's nodes. Only the generator of shard 0 reads them.
+    /// The stages and counters of each tier's nodes. Only the first generator reads them.
     pub tiers: Option<serde_json::Value>,
 }
 
@@ -140,7 +144,7 @@ enum Message {
     Segment(u64, CheckedSegment),
     Built(Vec<BuiltTransaction>),
     /// An observation of a light wallet.
-    Update(Box<dyn FnOnce(&mut Checker) + Send>),
+    Update(Box<dyn FnOnce(&mut Workload) + Send>),
     Replies(Vec<(TransactionId, SubmitResult)>),
 }
 
@@ -166,6 +170,8 @@ pub struct LoadRun {
     proving_delay_ms: u64,
     payroll_row_count: usize,
     has_hot_shard: bool,
+    sharer: Sharer,
+    is_first_part: bool,
     drain_timeout_ms: u64,
     /// The released note count, and when it last changed.
     progress: (u64, u64),
@@ -279,17 +285,26 @@ impl LoadRun {
     pub async fn prepare(network: BenchmarkNetwork, mut options: LoadOptions) -> Result<Self> {
         let genesis = Arc::clone(&network.network.genesis);
         let (shard_count, epoch_ms) = (genesis.shards.len(), genesis.timing.epoch_ms);
-        let LoadOptions {
-            part_index,
-            part_count,
-            ..
-        } = options;
+        let sharer = Sharer::from_part(options.part_index, options.part_count, shard_count)?;
+        let (part_index, part_count) = (
+            options.part_index % shard_count,
+            options.part_count.min(shard_count),
+        );
+        let (is_first_part, members) = (
+            options.part_index == 0,
+            network.members.with_sharer_index(sharer.index),
+        );
+        let (duration_ms, rate) = options.describe_traffic(shard_count);
         ensure!(
-            part_index < part_count && part_count <= shard_count,
-            "expected part_index={part_index} below part_count={part_count}, and that at most shard_count={shard_count}"
+            sharer.count == 1 || matches!(options.traffic, Traffic::Synthetic(_)),
+            "a trace needs a part_count of at most shard_count={shard_count}"
         );
         if let Traffic::Synthetic(traffic) = &mut options.traffic {
-            *traffic = traffic.balance_member_rate(part_index, part_count, shard_count);
+            *traffic = (traffic.divide_rates(sharer.count)).balance_member_rate(
+                part_index,
+                part_count,
+                shard_count,
+            );
             ensure!(
                 traffic.member_count >= shard_count as u64,
                 "member_count={} is less than shard_count={shard_count}",
@@ -318,6 +333,9 @@ impl LoadRun {
             false => Origin::from_checkpoints(checkpoints.clone()),
         };
         let mut checker = Checker::new(Arc::clone(&genesis), origin, owned_shards.clone());
+        if sharer.count > 1 {
+            checker.share_shards();
+        }
         for (index, wallet) in options.external_wallets.iter().enumerate() {
             let name = format!("external-{index}");
             checker.add_wallet(&name, wallet.viewing_key(), &wallet.address());
@@ -329,10 +347,18 @@ impl LoadRun {
         let clock = Clock(Instant::now(), get_unix_time_ms());
         let (sender, receiver) = channel(CHANNEL_CAPACITY);
         let (mut member_path, mut external_payments) = (None, wallets.list_opening_payments());
+        let simulator = Arc::clone(&network.simulator);
+        let factory = Arc::new(TransactionFactory::new(genesis, members.clone(), simulator));
         if let Some(traffic) = member_traffic {
             let member_options = MemberOptions {
                 traffic,
-                wallet_pair_count: options.wallet_pair_count,
+                network_transfers_per_second: rate,
+                transaction_factory: Arc::clone(&factory),
+                is_first_part,
+                wallet_pair_count: match sharer.index {
+                    0 => options.wallet_pair_count,
+                    _ => 0,
+                },
                 checkpoints,
                 proving_delay_ms: proving_delays_ms[Shape::Pay as usize],
             };
@@ -356,26 +382,20 @@ impl LoadRun {
                 sender,
             ));
         }
-        let (duration_ms, rate) = options.describe_traffic(shard_count);
         let has_hot_shard = synthetic_traffic
             .is_some_and(|traffic| traffic.hot_shard_transfers_per_second.is_some());
         let workload_options = WorkloadOptions {
-            members: network.members.clone(),
-            seed: options.seed,
+            members,
+            seed: options.seed.wrapping_add(sharer.index as u64),
             proving_delays_ms,
-            circuit_check_period: (rate / part_count as f64 / CIRCUIT_CHECKS_PER_SECOND)
+            circuit_check_period: (rate / options.part_count as f64 / CIRCUIT_CHECKS_PER_SECOND)
                 .ceil()
                 .max(1.0) as u64,
             external_payments,
         };
-        let simulator = Arc::clone(&network.simulator);
         let mut run = Self {
             workload: Workload::new(checker, options.traffic, workload_options),
-            factory: Arc::new(TransactionFactory::new(
-                genesis,
-                network.members.clone(),
-                simulator,
-            )),
+            factory,
             build_pools: [
                 rayon::ThreadPoolBuilder::new().build()?,
                 rayon::ThreadPoolBuilder::new().build()?,
@@ -394,6 +414,8 @@ impl LoadRun {
             proving_delay_ms: proving_delays_ms[Shape::Pay as usize],
             payroll_row_count: options.payroll_row_count,
             has_hot_shard,
+            sharer,
+            is_first_part,
             drain_timeout_ms: options.drain_timeout_epoch_count * epoch_ms,
             progress: (0, clock.time_ms()),
         };
@@ -496,6 +518,7 @@ impl LoadRun {
             duration_ms: self.duration_ms,
             proving_delay_ms,
             owned_shards: self.workload.checker().list_owned_shards(),
+            sharer: self.sharer,
             has_hot_shard: self.has_hot_shard,
             counters: self.workload.counters().clone(),
             funds_waits_ms: self.workload.get_funds_waits_ms().to_vec(),
@@ -509,8 +532,7 @@ impl LoadRun {
     /// Describes what the nodes do between the first and the last transfer's due time.
     fn observe_tiers(&self) -> impl Future<Output = Option<serde_json::Value>> + use<> {
         let (clock, start_ms, duration_ms) = (self.clock, self.start_ms, self.duration_ms);
-        let is_first_part = (self.workload.checker().list_owned_shards()).contains(&ShardId(0));
-        let processes = is_first_part.then(|| self.network.processes.clone());
+        let processes = self.is_first_part.then(|| self.network.processes.clone());
         let client = self.network.metrics_client.clone();
         async move {
             let processes = processes?;
@@ -587,7 +609,7 @@ impl LoadRun {
                     self.workload.add_transaction(transaction);
                 }
             }
-            Message::Update(update) => update(self.workload.checker_mut()),
+            Message::Update(update) => update(&mut self.workload),
             Message::Replies(replies) => {
                 let now_ms = self.clock.time_ms();
                 for (id, reply) in replies {

@@ -11,7 +11,7 @@ use shardnote_protocol::chain::{NetworkId, ShardId};
 use super::{Histogram, LatencySummary, LoadResult, MemberMeasurement};
 use crate::workload::HOT_SHARD;
 
-const FORMAT_VERSION: u32 = 2;
+const FORMAT_VERSION: u32 = 3;
 pub(crate) const WINDOW_MS: u64 = 5000;
 /// The windows of all shards together round latencies up to this, to keep the file small.
 const WINDOW_RESOLUTION_MS: u32 = 10;
@@ -23,9 +23,19 @@ const FREE_DRAIN_EPOCH_COUNT: u64 = 3;
 struct RunIdentity {
     network_id: NetworkId,
     shard_count: usize,
+    /// The generators of each shard.
+    sharer_count: usize,
     epoch_ms: u64,
     start_ms: u64,
     duration_ms: u64,
+}
+
+/// The transactions in the blocks of a shared shard whose timestamps are in the measured period.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+struct SharedTransactions {
+    saved_count: u64,
+    /// The sum over the merged generators.
+    known_count: u64,
 }
 
 /// What one or more generators measured.
@@ -38,8 +48,9 @@ pub struct Measurement {
     last_settled_ms: u64,
     latencies: BTreeMap<String, Histogram>,
     windows: Vec<Histogram>,
-    /// By source shard.
-    shard_windows: BTreeMap<ShardId, Vec<LatencySummary>>,
+    /// By source shard and [`crate::Sharer::index`].
+    shard_windows: BTreeMap<ShardId, BTreeMap<usize, Vec<LatencySummary>>>,
+    shared_transactions: BTreeMap<ShardId, SharedTransactions>,
     /// Every generator sees all seals.
     transfers_per_seal: Histogram,
     /// By group and name.
@@ -187,8 +198,17 @@ impl Measurement {
         let shard_windows = result.owned_shards.iter().map(|shard| {
             let records = transfers.clone().filter(|record| record.source == *shard);
             let windows = split_into_windows(records, *start_ms, 1);
-            (*shard, windows.iter().map(Histogram::to_summary).collect())
+            let summaries = windows.iter().map(Histogram::to_summary).collect();
+            (*shard, BTreeMap::from([(result.sharer.index, summaries)]))
         });
+        let mut shared_transactions = BTreeMap::<_, SharedTransactions>::new();
+        for block in &history.shared_blocks {
+            if (*start_ms..start_ms + duration_ms).contains(&block.timestamp_ms) {
+                let counts = shared_transactions.entry(block.shard).or_default();
+                counts.saved_count += block.transaction_count;
+                counts.known_count += block.known_count;
+            }
+        }
         // The first seals hold transfers of less than a whole epoch.
         let epoch_ms = history.genesis.timing.epoch_ms;
         let steady_period = start_ms + 2 * epoch_ms..start_ms + duration_ms;
@@ -202,6 +222,7 @@ impl Measurement {
             run: RunIdentity {
                 network_id: *history.genesis.id(),
                 shard_count: history.genesis.shards.len(),
+                sharer_count: result.sharer.count,
                 epoch_ms,
                 start_ms: *start_ms,
                 duration_ms: *duration_ms,
@@ -214,6 +235,7 @@ impl Measurement {
             latencies: collect_latencies(result),
             windows: split_into_windows(transfers.clone(), *start_ms, WINDOW_RESOLUTION_MS),
             shard_windows: shard_windows.collect(),
+            shared_transactions,
             transfers_per_seal: (seals.map(|seal| seal.transfer_count as u32))
                 .filter(|&count| count > 0)
                 .collect(),
@@ -245,9 +267,17 @@ impl Measurement {
             part.run,
             self.run
         );
-        for (shard, windows) in part.shard_windows {
-            let is_new = self.shard_windows.insert(shard, windows).is_none();
-            ensure!(is_new, "it repeats shard-{shard}");
+        for (shard, sharers) in part.shard_windows {
+            for (sharer_index, windows) in sharers {
+                let sharers = self.shard_windows.entry(shard).or_default();
+                let is_new = sharers.insert(sharer_index, windows).is_none();
+                ensure!(is_new, "it repeats shard-{shard}");
+            }
+        }
+        for (shard, counts) in part.shared_transactions {
+            let totals = self.shared_transactions.entry(shard).or_default();
+            totals.saved_count = totals.saved_count.max(counts.saved_count);
+            totals.known_count += counts.known_count;
         }
         self.proving_delay_ms = self.proving_delay_ms.max(part.proving_delay_ms);
         self.last_settled_ms = self.last_settled_ms.max(part.last_settled_ms);
@@ -266,7 +296,10 @@ impl Measurement {
             }
         }
         for (cause, counts) in part.refusal_causes {
-            self.refusal_causes.entry(cause).or_default().extend(counts);
+            let totals = self.refusal_causes.entry(cause).or_default();
+            for (shard, count) in counts {
+                *totals.entry(shard).or_default() += count;
+            }
         }
         self.member_path.add_part(part.member_path);
         self.tiers = self.tiers.take().or(part.tiers);
@@ -283,12 +316,28 @@ impl Measurement {
 
     /// Fails unless the transfers of every shard are included.
     pub fn check_is_complete(&self) -> Result<()> {
-        let (covered_count, shard_count) = (self.shard_windows.len(), self.run.shard_count);
+        let covered_shards =
+            (self.shard_windows.keys()).filter(|shard| self.has_all_sharers(shard));
+        let (covered_count, shard_count) = (covered_shards.count(), self.run.shard_count);
         ensure!(
             covered_count == shard_count,
             "the files cover {covered_count} of shard_count={shard_count} shards; pass the file of every part"
         );
         Ok(())
+    }
+
+    fn has_all_sharers(&self, shard: &ShardId) -> bool {
+        self.shard_windows[shard].len() == self.run.sharer_count
+    }
+
+    /// Returns one violation for each shared shard with a transaction that none of its generators knows.
+    fn list_unknown_transactions(&self) -> impl Iterator<Item = String> {
+        let counts = (self.shared_transactions.iter()).filter(|(shard, counts)| {
+            self.has_all_sharers(shard) && counts.known_count < counts.saved_count
+        });
+        counts.map(|(shard, SharedTransactions { saved_count, known_count })| {
+            format!("unknown_transaction: shard-{shard} has saved_count={saved_count} transactions, of which its generators sent known_count={known_count}")
+        })
     }
 
     /// Returns the report. `docs/benchmarks.md` describes its keys.
@@ -310,17 +359,20 @@ impl Measurement {
             .filter(|(name, _)| *name != "all")
             .map(|(name, histogram)| (name, histogram.to_summary()))
             .collect();
-        let shard_windows = self.shard_windows.iter().map(|(shard, windows)| {
-            let mut description = describe_windows(windows.iter().copied());
-            description["shard"] = shard.0.into();
-            description
+        let shard_windows = self.shard_windows.iter().flat_map(|(shard, sharers)| {
+            sharers.values().map(|windows| {
+                let mut description = describe_windows(windows.iter().copied());
+                description["shard"] = shard.0.into();
+                description
+            })
         });
         let cpu_cores: BTreeMap<_, _> = (self.cpu_cores.iter())
             .map(|(role, core_count)| (role, round_to_hundredths(*core_count)))
             .collect();
         let seals = &self.transfers_per_seal;
-        let violations =
-            (self.violations.iter().cloned()).chain(self.member_path.list_violations());
+        let violations = (self.violations.iter().cloned())
+            .chain(self.list_unknown_transactions())
+            .chain(self.member_path.list_violations());
         let mut report = json!({
             "settled_per_second": round_to_hundredths(settled_per_second),
             "p50_ms": summary.p50_ms,

@@ -31,12 +31,12 @@ use crate::{
 };
 
 /// A stream is late once its newest block is this much older than its most timely one was.
-const MAX_DELAY_EPOCH_COUNT: u32 = 2;
+pub(super) const MAX_DELAY_EPOCH_COUNT: u32 = 2;
 /// For this many epochs after it has left an entry gateway that withheld a table, a wallet gives the
 /// next one [`LAG_TIMEOUT_FACTOR`] times as long. A late peer that nobody can replace delays them all.
 /// So does a root's backlog, so an entry gateway that keeps delivering large tables gets as long.
-const LAG_MEMORY_EPOCH_COUNT: u32 = 30;
-const LAG_TIMEOUT_FACTOR: u32 = 3;
+pub(super) const LAG_MEMORY_EPOCH_COUNT: u32 = 30;
+pub(super) const LAG_TIMEOUT_FACTOR: u32 = 3;
 /// The stream of one request is replaced after this many epochs, before operators end it.
 const REQUEST_STREAM_EPOCH_COUNT: u32 = 32;
 /// The stream of a whole wallet is replaced this often, which moves its slots past what was paid.
@@ -438,6 +438,6 @@ async fn update_statuses(pool: &OperatorPool, entry: &Gateway) -> Result<()> {
 }
 
 /// Returns the age of a block, plus the unknown offset of the monotonic time `now`.
-fn compute_delay_ms(now: Duration, timestamp_ms: u64) -> i128 {
+pub(super) fn compute_delay_ms(now: Duration, timestamp_ms: u64) -> i128 {
     now.as_millis() as i128 - i128::from(timestamp_ms)
 }

@@ -6,6 +6,8 @@
 mod listener;
 mod pacing;
 mod slots;
+#[cfg(feature = "storeless")]
+mod storeless;
 mod stream;
 mod tail;
 mod updates;

@@ -39,6 +39,8 @@ mod retries;
 mod revisions;
 mod spending;
 mod staleness;
+#[cfg(feature = "storeless")]
+mod storeless;
 mod tails;
 mod tills;
 mod waiting;

@@ -1,9 +1,11 @@
 //! Light wallets in memory. They run the production core, and only their proofs are simulated.
 
-use std::sync::{Arc, atomic::AtomicU64};
+use std::sync::{Arc, OnceLock, atomic::AtomicU64};
 
 use shardnote_api::{ByteCounter, ClientOptions};
-use shardnote_light_wallet::{LightBackend, ReadMethod, initialize_store};
+use shardnote_light_wallet::{
+    LightBackend, ReadMethod, initialize_store, storeless::StorelessWallet,
+};
 use shardnote_protocol::{
     builder::PlannedOutput,
     chain::ShardId,
@@ -14,17 +16,19 @@ use shardnote_protocol::{
     keys::{WalletKind, WalletProfile},
     network::Network,
     request::{PaymentUri, get_tag_period},
+    spend_context::LeafCounts,
 };
 use shardnote_wallet::{KeyDerivation, MemoryStorage, WalletOptions};
 use shardnote_wallet_core::{
     Wallet,
+    account::Account,
     context::Context,
     error::Result,
     gateways::Gateways,
     keystore::{EncryptedSecret, Secret},
     platform::{BlockingTask, BoxFuture, Executor, Platform},
     setup::{UnlockedWallet, create_account},
-    storage::{Access, Storage},
+    storage::{Access, Lease, LeaseName, SqlTransaction, Storage},
     store::{Cursor, Identity, insert_wallet, migrate_schema},
 };
 
@@ -48,6 +52,15 @@ pub(super) struct DeviceFactory {
     /// The tables of a wallet, without rows. A copy is cheaper than all migrations.
     empty_database: MemoryStorage,
     prover_context: Arc<ProverContext>,
+    /// Storeless wallets verify almost nothing, so they share one.
+    storeless_tracker: CommitteeTracker,
+}
+
+/// The database of a storeless wallet, which exists only once that falls back to a sync.
+struct LazyStorage {
+    factory: Arc<DeviceFactory>,
+    account: Arc<Account>,
+    storage: OnceLock<MemoryStorage>,
 }
 
 /// A closed wallet.
@@ -82,6 +95,10 @@ impl DeviceFactory {
         transaction.commit()?;
         Ok(Self {
             empty_database,
+            storeless_tracker: CommitteeTracker::new(
+                Arc::clone(&network.network.genesis),
+                &network.network.key_changes,
+            ),
             network: Network {
                 // Each session copies the network, and no wallet contacts a node.
                 nodes: Vec::new(),
@@ -127,29 +144,84 @@ impl DeviceFactory {
         }
     }
 
+    /// Returns the sizes of the trees at which the new wallets of `shard` start.
+    pub fn get_first_counts(&self, shard: ShardId) -> LeafCounts {
+        let cursor = &self.cursors[usize::from(shard.0)];
+        LeafCounts {
+            local: cursor.local_frontier.leaf_count(),
+            receipt: cursor.receipt_frontier.leaf_count(),
+        }
+    }
+
     /// Creates a light wallet with new keys on `shard`, without a request.
     pub fn create_device(&self, shard: ShardId) -> Result<Device> {
+        let secret = self.generate_secret(shard);
+        let account = create_account(secret.derive_keys(shard).0, &secret, self.create_tracker());
+        Ok(Device {
+            shard,
+            secret,
+            storage: Arc::new(self.create_database(&account)?),
+        })
+    }
+
+    /// Opens a storeless wallet with new keys on `shard`, and returns the counter of its TCP payload.
+    pub fn create_storeless_wallet(
+        self: &Arc<Self>,
+        shard: ShardId,
+    ) -> Result<(StorelessWallet, ByteCounter)> {
+        let (secret, committees) = (self.generate_secret(shard), &self.storeless_tracker);
+        let account = Arc::new(create_account(
+            secret.derive_keys(shard).0,
+            &secret,
+            committees.clone(),
+        ));
+        let (platform, byte_counter) = self.create_platform();
+        let context = Context {
+            gateways: Gateways::new(&self.network, committees, &platform)?,
+            account: Arc::clone(&account),
+            clock: platform.clock,
+            executor: Arc::new(InlineExecutor),
+            storage: Arc::new(LazyStorage {
+                factory: Arc::clone(self),
+                account,
+                storage: OnceLock::new(),
+            }),
+        };
+        Ok((StorelessWallet::new(context, &self.network), byte_counter))
+    }
+
+    fn create_platform(&self) -> (Platform, ByteCounter) {
+        let byte_counter = ByteCounter::default();
+        let options = WalletOptions {
+            client: ClientOptions {
+                tcp_byte_counter: Some(byte_counter.clone()),
+                ..self.client_options.clone()
+            },
+            ..WalletOptions::default()
+        };
+        (Platform::from(&options), byte_counter)
+    }
+
+    fn generate_secret(&self, shard: ShardId) -> Secret {
         let profile = WalletProfile {
             kind: WalletKind::Light,
             shard,
             first_day: self.get_first_day(shard) as u16,
         };
-        let secret = Secret::ProfiledSeed(rand::random(), profile);
-        let account = create_account(secret.derive_keys(shard).0, &secret, self.create_tracker());
-        let storage = self.empty_database.try_clone()?;
+        Secret::ProfiledSeed(rand::random(), profile)
+    }
+
+    fn create_database(&self, account: &Account) -> Result<MemoryStorage> {
+        let (shard, storage) = (account.shard, self.empty_database.try_clone()?);
         insert_wallet(
             &storage,
             storage.begin_transaction(Access::Write)?,
             &self.create_identity(shard),
             &self.cursors[usize::from(shard.0)],
-            &account,
+            account,
             |store| initialize_store(store, ReadMethod::Query),
         )?;
-        Ok(Device {
-            shard,
-            secret,
-            storage: Arc::new(storage),
-        })
+        Ok(storage)
     }
 
     fn create_tracker(&self) -> CommitteeTracker {
@@ -177,15 +249,8 @@ impl DeviceFactory {
         device: &Device,
         times: Arc<PaymentTimes>,
     ) -> Result<Session> {
-        let byte_counter = ByteCounter::default();
-        let options = WalletOptions {
-            client: ClientOptions {
-                tcp_byte_counter: Some(byte_counter.clone()),
-                ..self.client_options.clone()
-            },
-            ..WalletOptions::default()
-        };
-        let (platform, committees) = (Platform::from(&options), self.create_tracker());
+        let ((platform, byte_counter), committees) =
+            (self.create_platform(), self.create_tracker());
         let (key, spending_key) = device.secret.derive_keys(device.shard);
         let mut unlocked = UnlockedWallet {
             context: Context {
@@ -216,6 +281,26 @@ impl Session {
     /// Returns the TCP payload that the session has sent and received, which includes TLS.
     pub fn byte_count(&self) -> u64 {
         self.byte_counter.byte_count()
+    }
+}
+
+impl LazyStorage {
+    fn open_database(&self) -> Result<&MemoryStorage> {
+        if let Some(storage) = self.storage.get() {
+            return Ok(storage);
+        }
+        let storage = self.factory.create_database(&self.account)?;
+        Ok(self.storage.get_or_init(|| storage))
+    }
+}
+
+impl Storage for LazyStorage {
+    fn begin_transaction(&self, access: Access) -> Result<Box<dyn SqlTransaction + '_>> {
+        self.open_database()?.begin_transaction(access)
+    }
+
+    fn try_acquire_lease(&self, name: LeaseName) -> Result<Option<Lease>> {
+        self.open_database()?.try_acquire_lease(name)
     }
 }
 

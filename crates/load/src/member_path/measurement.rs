@@ -37,6 +37,8 @@ pub(super) enum Figure {
     PayeeWithProvingMs,
     PayerBytes,
     WalletBytes,
+    SameShardPayeeMs,
+    SameShardBytes,
     SyncMs,
     SyncBytes,
     ProcessSendMs,
@@ -44,7 +46,33 @@ pub(super) enum Figure {
     ProcessSpendMs,
 }
 
-type Figures = BTreeMap<Figure, Histogram>;
+/// Both wallets of a payment are of one kind.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(super) enum WalletKind {
+    Production,
+    Storeless,
+}
+
+type Figures = BTreeMap<WalletKind, BTreeMap<Figure, Histogram>>;
+
+impl WalletKind {
+    /// Returns the report's name of the key or step `name` of this kind.
+    pub fn qualify_name(self, name: &str) -> String {
+        match self {
+            Self::Production => name.into(),
+            Self::Storeless => format!("storeless_{name}"),
+        }
+    }
+
+    /// Storeless wallets have many more values, so theirs are coarser.
+    fn significant_digit_count(self) -> u32 {
+        match self {
+            Self::Production => 3,
+            Self::Storeless => 2,
+        }
+    }
+}
 
 /// A number of events for each window in which one was due, by the window's index.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -91,15 +119,21 @@ pub struct MemberMeasurement {
     outage_windows: BTreeSet<usize>,
 }
 
-/// Rounds `value` up to 3 significant digits, which keeps the histograms small.
-fn round_up(value: u64) -> u32 {
-    let unit = 10u64.pow(value.max(1).ilog10().saturating_sub(2));
-    value.next_multiple_of(unit).min(u64::from(NEVER - 1)) as u32
+/// Rounds `value` up to the significant digits of `kind`, which keeps the histograms small.
+fn round_up(kind: WalletKind, value: Option<u64>) -> u32 {
+    value.map_or(NEVER, |value| {
+        let digit_count = value.max(1).ilog10() + 1;
+        let unit = 10u64.pow(digit_count.saturating_sub(kind.significant_digit_count()));
+        value.next_multiple_of(unit).min(u64::from(NEVER - 1)) as u32
+    })
 }
 
 fn add_figures(total: &mut Figures, figures: &Figures) {
-    for (&figure, histogram) in figures {
-        total.entry(figure).or_default().add_histogram(histogram);
+    for (&kind, figures) in figures {
+        let total = total.entry(kind).or_default();
+        for (&figure, histogram) in figures {
+            total.entry(figure).or_default().add_histogram(histogram);
+        }
     }
 }
 
@@ -114,6 +148,32 @@ fn describe_distribution(values: &Histogram) -> Value {
     })
 }
 
+/// Returns the main figures of the payments of one [`WalletKind`].
+fn describe_payments(figures: &BTreeMap<Figure, Histogram>) -> [(&'static str, Value); 9] {
+    let get_percentile = |figure, percent| {
+        json!((figures.get(&figure)).and_then(|values| values.get_percentile(percent)))
+    };
+    let get_p99 = |figure| get_percentile(figure, 99);
+    let get_mean = |figure| json!((figures.get(&figure)).and_then(Histogram::compute_finite_mean));
+    [
+        ("payer_p99_ms", get_p99(Figure::PayerMs)),
+        ("payee_p50_ms", get_percentile(Figure::PayeeMs, 50)),
+        ("payee_p99_ms", get_p99(Figure::PayeeMs)),
+        (
+            "payee_with_proving_p99_ms",
+            get_p99(Figure::PayeeWithProvingMs),
+        ),
+        ("same_shard_payee_p99_ms", get_p99(Figure::SameShardPayeeMs)),
+        ("wallet_bytes_per_payment", get_mean(Figure::WalletBytes)),
+        (
+            "same_shard_bytes_per_payment",
+            get_mean(Figure::SameShardBytes),
+        ),
+        ("wallet_p50_bytes", get_percentile(Figure::WalletBytes, 50)),
+        ("wallet_p99_bytes", get_p99(Figure::WalletBytes)),
+    ]
+}
+
 impl MemberMeasurement {
     /// Returns the boundaries of the windows of `period_ms`, its lead-in and its lead-out.
     pub(crate) fn list_sample_times_ms(period_ms: &Range<u64>) -> Vec<u64> {
@@ -123,24 +183,28 @@ impl MemberMeasurement {
             .collect()
     }
 
-    pub(super) fn add_value(&mut self, offset_ms: u64, figure: Figure, value: Option<u64>) {
+    pub(super) fn add_value(
+        &mut self,
+        offset_ms: u64,
+        kind: WalletKind,
+        figure: Figure,
+        value: Option<u64>,
+    ) {
         let window = self.get_window((offset_ms / WINDOW_MS) as usize);
-        window
-            .entry(figure)
-            .or_default()
-            .add_value(value.map_or(NEVER, round_up));
+        let figures = window.entry(kind).or_default();
+        (figures.entry(figure).or_default()).add_value(round_up(kind, value));
     }
 
     /// Adds the bytes of both wallets of a payment to `payee_shard`.
     pub(super) fn add_wallet_bytes(
         &mut self,
         offset_ms: u64,
+        kind: WalletKind,
         payee_shard: ShardId,
         byte_count: Option<u64>,
     ) {
-        self.add_value(offset_ms, Figure::WalletBytes, byte_count);
-        (self.shard_bytes.entry(payee_shard.0).or_default())
-            .add_value(byte_count.map_or(NEVER, round_up));
+        self.add_value(offset_ms, kind, Figure::WalletBytes, byte_count);
+        (self.shard_bytes.entry(payee_shard.0).or_default()).add_value(round_up(kind, byte_count));
     }
 
     /// Returns the failures with `step` and `cause` so far.
@@ -220,7 +284,8 @@ impl MemberMeasurement {
         let mut windows = BTreeMap::<_, Vec<_>>::new();
         for index in 0..self.windows.len() {
             for (key, value) in describe(&|other| other == Some(index)).0 {
-                windows.entry(key).or_default().push(value);
+                let values = windows.entry(key);
+                values.or_insert_with(|| vec![Value::Null; self.windows.len()])[index] = value;
             }
         }
         let (mut report, distributions) = describe(&|_| true);
@@ -317,57 +382,51 @@ impl MemberMeasurement {
                 add_figures(&mut figures, window);
             }
         }
-        let mut description = Map::new();
-        if let Some(payments) = figures.get(&Figure::PayerMs) {
+        let (mut description, mut distributions) = (Map::new(), Map::new());
+        let mut payment_counts = BTreeMap::new();
+        for (&kind, figures) in &figures {
+            if let Some(payments) = figures.get(&Figure::PayerMs) {
+                payment_counts.insert(kind, payments.count());
+                let keys = describe_payments(figures).into_iter();
+                description.extend(keys.map(|(key, value)| (kind.qualify_name(key), value)));
+            }
+            for (figure, values) in figures {
+                let name = kind.qualify_name(json!(figure).as_str().expect("a figure is a name"));
+                distributions.insert(name, describe_distribution(values));
+            }
+        }
+        if let payment_count @ 1.. = payment_counts.values().sum::<u64>() {
             let window_transfer_count = transfers_per_second * WINDOW_MS as f64 / 1000.0;
             let cpu_ms = (self.cpu_seconds.iter())
                 .filter(|(role, _)| *role != GENERATOR_ROLE)
                 .map(|(_, samples)| {
                     let (baseline_seconds, wallet_seconds) =
                         self.split_cpu_seconds(samples, is_included);
-                    baseline_seconds / window_transfer_count
-                        + wallet_seconds / payments.count() as f64
+                    baseline_seconds / window_transfer_count + wallet_seconds / payment_count as f64
                 })
                 .reduce(|total, seconds| total + seconds)
-                .map(|seconds| 1000.0 * seconds);
-            let get_percentile = |figure, percent| {
-                json!((figures.get(&figure)).and_then(|values| values.get_percentile(percent)))
-            };
-            let get_p99 = |figure| get_percentile(figure, 99);
-            let mean_bytes = figures
-                .get(&Figure::WalletBytes)
-                .and_then(Histogram::compute_finite_mean);
+                .map(|seconds| round_to_hundredths(1000.0 * seconds));
+            let production_count = payment_counts.get(&WalletKind::Production).unwrap_or(&0);
+            let production_percent = 100.0 * *production_count as f64 / payment_count as f64;
             description.extend(
                 [
-                    ("member_payment_count", json!(payments.count())),
-                    ("payer_p99_ms", get_p99(Figure::PayerMs)),
-                    ("payee_p99_ms", get_p99(Figure::PayeeMs)),
+                    ("member_payment_count", json!(payment_count)),
                     (
-                        "payee_with_proving_p99_ms",
-                        get_p99(Figure::PayeeWithProvingMs),
+                        "production_percent",
+                        json!(round_to_hundredths(production_percent)),
                     ),
-                    (
-                        "gateway_cpu_ms_per_payment",
-                        json!(cpu_ms.map(round_to_hundredths)),
-                    ),
-                    ("wallet_bytes_per_payment", json!(mean_bytes)),
-                    ("wallet_p50_bytes", get_percentile(Figure::WalletBytes, 50)),
-                    ("wallet_p99_bytes", get_p99(Figure::WalletBytes)),
+                    ("gateway_cpu_ms_per_payment", json!(cpu_ms)),
                 ]
                 .map(|(key, value)| (key.into(), value)),
             );
         }
-        let distributions: BTreeMap<_, _> = figures
-            .iter()
-            .map(|(figure, values)| (figure, describe_distribution(values)))
-            .collect();
-        (description, json!(distributions))
+        (description, distributions.into())
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use super::*;
+    use super::{WalletKind::*, *};
 
     #[test]
     fn failed_steps_of_all_parts_are_violations() {
@@ -385,11 +444,11 @@ mod tests {
     #[test]
     fn reports_failures_by_cause_and_window_and_bytes_by_shard() {
         let [mut first, mut second] = <[MemberMeasurement; 2]>::default();
-        first.add_value(10_000, Figure::PayerMs, Some(900));
+        first.add_value(10_000, Production, Figure::PayerMs, Some(900));
         for (part, shard_index, byte_count) in [(&mut first, 0, 100), (&mut second, 1, 9000)] {
             part.add_failure(5000, "payment", "chain_behind");
             part.add_missed_payment(10_000);
-            part.add_wallet_bytes(0, ShardId(shard_index), Some(byte_count));
+            part.add_wallet_bytes(0, Production, ShardId(shard_index), Some(byte_count));
         }
         second.add_failure(4999, "payment", "generator_no_payer");
         first.add_part(serde_json::from_str(&json!(second).to_string()).unwrap());
@@ -410,9 +469,10 @@ mod tests {
     fn divides_baseline_cpu_by_all_transfers_and_the_rest_by_payments() {
         let [mut first, mut second] = <[MemberMeasurement; 2]>::default();
         for offset_ms in (0..10_000).step_by(100) {
-            first.add_value(offset_ms, Figure::PayerMs, Some(1001));
+            first.add_value(offset_ms, Production, Figure::PayerMs, Some(1001));
             second.add_value(
                 offset_ms,
+                Production,
                 Figure::PayerMs,
                 (offset_ms < 5000).then_some(900),
             );

@@ -4,7 +4,9 @@
 //! |---|---|
 //! | `schedule` | The times of a payment's steps |
 //! | `device`, `prover` | Run the production wallet core in memory, with simulated proofs |
-//! | `payers`, `payments` | Fund these wallets, and run their invoices and payments |
+//! | `payments` | Runs and measures the payments of one kind of wallet |
+//! | `payers`, `production` | Fund the production wallets, and make their steps |
+//! | `storeless` | The same steps with wallets that verify and store nothing |
 //! | `pacing` | Spreads the work of the waits that are already paid |
 //! | `syncs` | The daily syncs of other wallets |
 //! | `pairs` | The same path with `shardnote wallet` processes and real proofs |
@@ -19,30 +21,43 @@ mod pacing;
 mod pairs;
 mod payers;
 mod payments;
+mod production;
 mod prover;
 mod recorder;
 mod schedule;
+mod storeless;
 mod syncs;
 
-use std::{ops::Range, sync::Arc};
+use std::{ops::Range, sync::Arc, thread::available_parallelism};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use futures::future::OptionFuture;
 pub use measurement::MemberMeasurement;
 pub(crate) use recorder::Recorder;
-pub(crate) use schedule::{LEAD_IN_MS, LEAD_OUT_MS};
+pub(crate) use schedule::{CONFIRMATION_MS, LEAD_IN_MS, LEAD_OUT_MS};
 use shardnote_checker::Checker;
-use shardnote_protocol::{builder::PlannedOutput, chain::ShardId, compact::Checkpoint};
+use shardnote_protocol::{builder::PlannedOutput, compact::Checkpoint};
 
 use self::{
     cpu_samples::sample_cpu, device::DeviceFactory, pairs::WalletPairs, payers::PayerPools,
-    payments::MemberPayments, syncs::run_daily_syncs,
+    payments::MemberPayments, production::ProductionSteps, schedule::WAIT_MS,
+    storeless::StorelessSteps, syncs::run_daily_syncs,
 };
-use crate::{network::BenchmarkNetwork, workload::SyntheticTraffic};
+use crate::{
+    network::BenchmarkNetwork,
+    workload::{SyntheticTraffic, TransactionFactory},
+};
+
+/// A storeless wallet makes neither the periodic sync nor the new stream of a longer wait.
+const MAX_STORELESS_WAIT_EPOCH_COUNT: u64 = 30;
 
 /// What defines the light wallets of one generator.
 pub(crate) struct MemberOptions {
     pub traffic: SyntheticTraffic,
+    /// The whole load, without the division among the generators that share a shard.
+    pub network_transfers_per_second: f64,
+    pub transaction_factory: Arc<TransactionFactory>,
+    pub is_first_part: bool,
     /// Of the whole network.
     pub wallet_pair_count: usize,
     /// One verified checkpoint for each shard of the network, in order.
@@ -54,8 +69,13 @@ pub(crate) struct MemberOptions {
 pub(crate) struct MemberPath {
     network: BenchmarkNetwork,
     recorder: Arc<Recorder>,
-    /// `None` if the run has only wallet pairs.
-    payments: Option<Arc<MemberPayments>>,
+    factory: Arc<DeviceFactory>,
+    /// Each is `None` if that kind of wallet makes no payment.
+    production: Option<Arc<MemberPayments<ProductionSteps>>>,
+    storeless: Option<Arc<MemberPayments<StorelessSteps>>>,
+    /// Of both kinds.
+    payments_per_second: f64,
+    network_transfers_per_second: f64,
     pairs: WalletPairs,
     /// Only one generator samples the gateways.
     is_first_part: bool,
@@ -94,71 +114,131 @@ impl MemberPath {
             WalletPairs::create(network, pair_count, checker, Arc::clone(&recorder)).await?;
         let mut requests: Vec<_> = pairs.list_opening_requests().collect();
         let factory = Arc::new(factory);
-        let mut payments = None;
-        if traffic.member_transfers_per_second > 0.0 {
-            let pools = PayerPools::new(&traffic, &shards, Arc::clone(&factory));
+        let (shard_count, epoch_ms) = (
+            factory.genesis().shards.len(),
+            factory.genesis().timing.epoch_ms,
+        );
+        let list_rates =
+            |share| Vec::from_iter(traffic.list_member_rates(&shards, shard_count, share));
+        let has_payments = |share| traffic.member_transfers_per_second * share > 0.0;
+        let (mut production, mut storeless) = (None, None);
+        if has_payments(traffic.production_share) {
+            let rates = list_rates(traffic.production_share);
+            let pools = PayerPools::new(&rates, Arc::clone(&factory));
             requests.extend(pools.create_payers().await?);
-            payments = Some(Arc::new(MemberPayments {
-                traffic,
+            let steps = ProductionSteps {
                 pools: Arc::new(pools),
                 factory: Arc::clone(&factory),
                 recorder: Arc::clone(&recorder),
-            }));
+            };
+            production = Some(MemberPayments::new(
+                steps,
+                traffic,
+                shard_count,
+                rates,
+                &recorder,
+            ));
+        }
+        if has_payments(1.0 - traffic.production_share) {
+            let min_epoch_ms = WAIT_MS / MAX_STORELESS_WAIT_EPOCH_COUNT;
+            ensure!(
+                epoch_ms >= min_epoch_ms,
+                "storeless wallets need an epoch_ms of at least {min_epoch_ms}, but epoch_ms={epoch_ms}"
+            );
+            let steps = StorelessSteps {
+                factory: Arc::clone(&factory),
+                transaction_factory: options.transaction_factory,
+                recorder: Arc::clone(&recorder),
+            };
+            let rates = list_rates(1.0 - traffic.production_share);
+            storeless = Some(MemberPayments::new(
+                steps,
+                traffic,
+                shard_count,
+                rates,
+                &recorder,
+            ));
         }
         let outputs = (requests.iter()).map(|request| factory.plan_opening_payment(request));
+        let outputs = outputs.collect();
         let member_path = Self {
             network: network.clone(),
             recorder,
-            payments,
+            factory,
+            production,
+            storeless,
+            payments_per_second: list_rates(1.0).iter().map(|(_, rate)| rate).sum(),
+            network_transfers_per_second: options.network_transfers_per_second,
             pairs,
-            is_first_part: shards.contains(&ShardId(0)),
+            is_first_part: options.is_first_part,
         };
-        Ok((Arc::new(member_path), outputs.collect()))
+        Ok((Arc::new(member_path), outputs))
     }
 
     /// Lets each opening payer find its note.
     pub async fn sync_payers(self: Arc<Self>) -> Result<()> {
-        if let Some(payments) = &self.payments {
-            payments.pools.sync_payers().await?;
+        if let Some(payments) = &self.production {
+            payments.steps.pools.sync_payers().await?;
         }
         self.pairs.sync_payers().await
     }
 
     /// Runs the payments whose Pay is in `period_ms`, and returns after the last wait.
     ///
-    /// The wallets get a runtime of their own. They compute inline, so on the caller's runtime they would
-    /// delay its submissions and observations, which would then time out.
+    /// Wallets compute inline, so each kind gets a runtime of its own. On the caller's they would delay
+    /// its submissions and observations, which would then time out. All storeless wallets receive an
+    /// update at the same moment, so theirs leaves a quarter of the cores to the wallets that are timed.
     pub async fn run(self: Arc<Self>, period_ms: Range<u64>) -> Result<MemberMeasurement> {
-        let mut builder = tokio::runtime::Builder::new_multi_thread();
-        let runtime = builder.enable_all().thread_name("wallets").build()?;
-        let task = runtime.spawn(self.run_wallets(period_ms));
-        let _runtime = BackgroundRuntime(Some(runtime));
-        Ok(task.await?)
+        self.recorder.set_start(period_ms.start);
+        let core_count = available_parallelism()?.get();
+        let storeless = self.storeless.clone().map(|payments| {
+            let thread_count = core_count - core_count / 4;
+            run_on_new_runtime("storeless", thread_count, payments.run(period_ms.start))
+        });
+        let wallets = Arc::clone(&self).run_wallets(period_ms);
+        let (storeless_result, result) = tokio::join!(
+            OptionFuture::from(storeless),
+            run_on_new_runtime("wallets", core_count, wallets)
+        );
+        storeless_result.transpose().and(result)?;
+        Ok(self.recorder.lock_measurement().clone())
     }
 
-    async fn run_wallets(self: Arc<Self>, period_ms: Range<u64>) -> MemberMeasurement {
-        let (recorder, start_ms) = (&self.recorder, period_ms.start);
-        recorder.set_start(start_ms);
-        let members = self.payments.as_ref().map(|payments| async {
+    async fn run_wallets(self: Arc<Self>, period_ms: Range<u64>) {
+        let (recorder, rate) = (&self.recorder, self.payments_per_second);
+        let payments = (self.production.clone()).map(|payments| payments.run(period_ms.start));
+        let syncs_and_samples = (rate > 0.0).then_some(async {
             let times_ms = MemberMeasurement::list_sample_times_ms(&period_ms);
             let network = self.is_first_part.then_some(&self.network);
-            let rate = payments.pools.payments_per_second();
+            let network_rate = self.network_transfers_per_second;
             tokio::join!(
-                payments.run(start_ms),
                 run_daily_syncs(
-                    &payments.traffic,
+                    network_rate,
                     rate,
-                    &payments.factory,
+                    &self.factory,
                     recorder,
-                    start_ms
+                    period_ms.clone()
                 ),
                 sample_cpu(network, recorder, &times_ms),
             )
         });
         tokio::join!(
-            OptionFuture::from(members),
+            OptionFuture::from(payments),
+            OptionFuture::from(syncs_and_samples),
             self.pairs.run(period_ms.clone())
         );
-        recorder.lock_measurement().clone()
     }
+}
+
+async fn run_on_new_runtime(
+    thread_name: &str,
+    thread_count: usize,
+    task: impl Future<Output = ()> + Send + 'static,
+) -> Result<()> {
+    let mut builder = tokio::runtime::Builder::new_multi_thread();
+    let builder = builder.enable_all().worker_threads(thread_count);
+    let runtime = builder.thread_name(thread_name).build()?;
+    let task = runtime.spawn(task);
+    let _runtime = BackgroundRuntime(Some(runtime));
+    Ok(task.await?)
 }

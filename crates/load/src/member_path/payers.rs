@@ -16,7 +16,6 @@ use super::{
     device::{Device, DeviceFactory, OPENING_BALANCE},
     schedule::CONFIRMATION_MS,
 };
-use crate::workload::SyntheticTraffic;
 
 /// The opening payers of a shard last for this many epochs in which no payment ends.
 const STALL_EPOCH_COUNT: u64 = 4;
@@ -38,7 +37,6 @@ pub(super) struct PayerPools {
 }
 
 struct Pool {
-    payments_per_second: f64,
     opening_count: usize,
     /// The next payer is the last.
     payers: Mutex<VecDeque<Payer>>,
@@ -57,21 +55,13 @@ impl Pool {
 }
 
 impl PayerPools {
-    pub fn new(
-        traffic: &SyntheticTraffic,
-        shards: &[ShardId],
-        factory: Arc<DeviceFactory>,
-    ) -> Self {
-        let genesis = factory.genesis();
-        let shard_count = genesis.shards.len();
-        let share = traffic.member_transfers_per_second / traffic.compute_total_rate(shard_count);
+    /// `rates` has each owned shard with its payments per second.
+    pub fn new(rates: &[(ShardId, f64)], factory: Arc<DeviceFactory>) -> Self {
         let busy_ms = CONFIRMATION_MS.max(factory.proving_delay_ms())
-            + STALL_EPOCH_COUNT * genesis.timing.epoch_ms;
-        let pools = shards.iter().map(|&shard| {
-            let payments_per_second = traffic.compute_shard_rate(shard, shard_count) * share;
+            + STALL_EPOCH_COUNT * factory.genesis().timing.epoch_ms;
+        let pools = rates.iter().map(|&(shard, payments_per_second)| {
             let busy_count = (payments_per_second * busy_ms as f64 / 1000.0) as usize;
             let pool = Pool {
-                payments_per_second,
                 opening_count: MIN_OPENING_PAYER_COUNT + busy_count,
                 payers: Mutex::default(),
             };
@@ -81,15 +71,6 @@ impl PayerPools {
             pools: pools.collect(),
             factory,
         }
-    }
-
-    /// Returns each owned shard with its payments per second.
-    pub fn list_rates(&self) -> impl Iterator<Item = (ShardId, f64)> {
-        (self.pools.iter()).map(|(shard, pool)| (*shard, pool.payments_per_second))
-    }
-
-    pub fn payments_per_second(&self) -> f64 {
-        self.list_rates().map(|(_, rate)| rate).sum()
     }
 
     /// Creates the opening payers, and returns the requests that must receive their balances.

@@ -5,7 +5,7 @@ use std::{
     time::Duration,
 };
 
-use shardnote_checker::{Checker, Property};
+use shardnote_checker::{Checker, PayeeView, Property};
 use shardnote_command::output::{describe_error, print_progress};
 use tokio::{
     sync::mpsc::Sender,
@@ -15,10 +15,10 @@ use tokio::{
 
 use super::{
     causes::{StepError, get_cause},
-    measurement::{Figure, MemberMeasurement},
+    measurement::{Figure, MemberMeasurement, WalletKind},
     schedule::TIMEOUT_MS,
 };
-use crate::{Clock, Message};
+use crate::{Clock, Message, workload::Workload};
 
 /// Further failures with the same step and cause are only counted.
 const MAX_PRINTED_FAILURE_COUNT: u64 = 3;
@@ -50,34 +50,29 @@ impl Recorder {
         self.measurement.lock().expect("no holder panics")
     }
 
-    /// Records `value` for an operation that was due `offset_ms` after the start. `None` is infinite.
+    /// Records `value` for a production wallet's operation that was due `offset_ms` after the start. `None` is infinite.
     pub(super) fn record_value(&self, offset_ms: u64, figure: Figure, value: Option<u64>) {
-        self.lock_measurement().add_value(offset_ms, figure, value);
-    }
-
-    /// Records the time since `start_ms`.
-    pub(super) fn record_delay(&self, offset_ms: u64, figure: Figure, start_ms: u64) {
-        self.record_value(
-            offset_ms,
-            figure,
-            Some(self.clock.time_ms().saturating_sub(start_ms)),
-        );
+        (self.lock_measurement()).add_value(offset_ms, WalletKind::Production, figure, value);
     }
 
     /// Runs the operation `step` until [`TIMEOUT_MS`] after `due_ms`, and counts its failure.
-    pub(super) async fn run_step<T>(
+    pub(super) fn run_step<T>(
         &self,
         step: &str,
         due_ms: u64,
         operation: impl Future<Output = anyhow::Result<T>>,
-    ) -> Option<T> {
-        let remaining_ms = (due_ms + TIMEOUT_MS).saturating_sub(self.clock.time_ms());
-        let result = timeout(Duration::from_millis(remaining_ms), Box::pin(operation)).await;
-        let result = result.map_err(|_| StepError {
-            cause: "step_timeout",
-            detail: format!("it has not ended within timeout_ms={TIMEOUT_MS}"),
-        });
-        self.count_failure(step, due_ms, result.map_err(Into::into).flatten())
+    ) -> impl Future<Output = Option<T>> {
+        // The argument of an `async fn` would take space in the caller's future until that ends.
+        let operation = Box::pin(operation);
+        async move {
+            let remaining_ms = (due_ms + TIMEOUT_MS).saturating_sub(self.clock.time_ms());
+            let result = timeout(Duration::from_millis(remaining_ms), operation).await;
+            let result = result.map_err(|_| StepError {
+                cause: "step_timeout",
+                detail: format!("it has not ended within timeout_ms={TIMEOUT_MS}"),
+            });
+            self.count_failure(step, due_ms, result.map_err(Into::into).flatten())
+        }
     }
 
     /// Counts an error as a failure of `step`, in the window of `due_ms`.
@@ -104,8 +99,22 @@ impl Recorder {
 
     /// The checker runs `update` before it observes any block that arrives after this call.
     pub(super) async fn update_checker(&self, update: impl FnOnce(&mut Checker) + Send + 'static) {
+        self.update_workload(|workload| update(workload.checker_mut()))
+            .await;
+    }
+
+    /// Like [`Self::update_checker`].
+    pub(super) async fn update_workload(
+        &self,
+        update: impl FnOnce(&mut Workload) + Send + 'static,
+    ) {
         // The receiver is gone once the run has ended.
         let _ = self.sender.send(Message::Update(Box::new(update))).await;
+    }
+
+    pub(super) async fn record_payee_view(&self, kind: WalletKind, view: PayeeView) {
+        (self.update_checker(move |checker| checker.record_payee_view(view))).await;
+        (self.lock_measurement()).add_count(&kind.qualify_name("checked_payee_views"), 1);
     }
 
     pub(super) async fn record_violation(&self, property: Property, detail: String) {

@@ -7,7 +7,7 @@ pub(super) const WAIT_MS: u64 = 30_000;
 /// A payee creates its invoice this long before Pay.
 pub(super) const INVOICE_LEAD_MS: Range<u64> = 4000..5000;
 /// The payer reads the confirmation for this long before Pay. Its wallet connects and proves meanwhile.
-pub(super) const CONFIRMATION_MS: u64 = 2000;
+pub(crate) const CONFIRMATION_MS: u64 = 2000;
 /// The load starts this long before the first payment. Until the first invoice, the gateways
 /// only follow the ledger, which gives their cost for each transfer.
 pub(crate) const LEAD_IN_MS: u64 = 17_000;

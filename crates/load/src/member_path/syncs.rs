@@ -1,6 +1,6 @@
 //! The daily syncs of the members who do not pay during the run.
 
-use std::sync::Arc;
+use std::{ops::Range, sync::Arc};
 
 use shardnote_protocol::{chain::ShardId, request::TAG_PERIOD_MS};
 use tokio::task::JoinSet;
@@ -11,7 +11,6 @@ use super::{
     recorder::{Recorder, join_tasks},
     schedule::list_offsets_ms,
 };
-use crate::workload::SyntheticTraffic;
 
 /// 40 million wallets sync once a day, beside a peak of 20,000 payments a second.
 const SYNCS_PER_PAYMENT: f64 = 40e6 / (TAG_PERIOD_MS as f64 / 1000.0) / 20_000.0;
@@ -21,14 +20,18 @@ const TRANSFERS_PER_DAY: f64 = 2.75e6;
 /// Syncs new wallets in proportion to `payments_per_second`. Each syncs again once the ledger has
 /// grown by a normal day.
 pub(super) async fn run_daily_syncs(
-    traffic: &SyntheticTraffic,
+    network_transfers_per_second: f64,
     payments_per_second: f64,
     factory: &Arc<DeviceFactory>,
     recorder: &Arc<Recorder>,
-    start_ms: u64,
+    period_ms: Range<u64>,
 ) {
-    let (shard_count, duration_ms) = (factory.genesis().shards.len(), traffic.duration_ms);
-    let day_ms = (TRANSFERS_PER_DAY * 1000.0 / traffic.compute_total_rate(shard_count)) as u64;
+    let (shard_count, duration_ms) = (
+        factory.genesis().shards.len(),
+        period_ms.end - period_ms.start,
+    );
+    let start_ms = period_ms.start;
+    let day_ms = (TRANSFERS_PER_DAY * 1000.0 / network_transfers_per_second) as u64;
     let (rate, mut tasks) = (payments_per_second * SYNCS_PER_PAYMENT, JoinSet::new());
     for first_offset_ms in list_offsets_ms(rate, duration_ms.min(day_ms)) {
         recorder.clock.sleep_until(start_ms + first_offset_ms).await;

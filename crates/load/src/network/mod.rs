@@ -42,7 +42,11 @@ use shardnote_protocol::{
 };
 use shardnote_wallet::WalletOptions;
 
-use crate::{metrics_client::MetricsClient, simulator::Simulator, workload::Members};
+use crate::{
+    metrics_client::MetricsClient,
+    simulator::Simulator,
+    workload::{MAX_SHARER_COUNT, Members},
+};
 
 const BENCHMARK_FILE_NAME: &str = "benchmark.toml";
 const BENCHMARK_FILE_VERSION: u32 = 1;
@@ -251,7 +255,10 @@ pub fn generate_benchmark_network(
     let plan = NetworkPlan {
         customize_genesis: &|parameters| {
             parameters.name = "benchmark".into();
-            Members::new(member_secret.0, shard_count).add_funders(parameters);
+            let members = Members::new(member_secret.0, shard_count);
+            for sharer_index in 0..MAX_SHARER_COUNT {
+                (members.with_sharer_index(sharer_index)).add_funders(parameters);
+            }
             for (shard, checkpoint) in parameters.shards.iter_mut().zip(&checkpoints) {
                 shard.checkpoint = Some(checkpoint.clone());
             }

@@ -64,6 +64,12 @@ impl Order {
     }
 }
 
+impl BuiltTransaction {
+    pub(crate) fn transaction(&self) -> &Transaction {
+        &self.transaction
+    }
+}
+
 impl TransactionFactory {
     /// `simulator` must hold the trapdoor of the keys in `genesis`.
     pub fn new(genesis: Arc<Genesis>, members: Members, simulator: Arc<Simulator>) -> Self {

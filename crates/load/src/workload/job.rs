@@ -29,6 +29,8 @@ pub(super) enum Purpose {
     Funding,
     /// A synthetic transfer, which is given up if it is refused under overload.
     Retail,
+    /// A synthetic transfer that its own client submits, instead of the workload.
+    Member,
     /// Rows of a trace or a payroll, which are submitted until they are saved.
     Rows,
     /// One of two transactions that spend the same note.
@@ -64,7 +66,7 @@ impl Payment {
 
 impl Purpose {
     pub fn is_measured(self) -> bool {
-        matches!(self, Self::Retail | Self::Rows)
+        matches!(self, Self::Retail | Self::Member | Self::Rows)
     }
 
     pub fn is_probe(self) -> bool {

@@ -22,7 +22,7 @@ mod trace;
 use std::collections::{BTreeMap, HashMap, VecDeque};
 
 pub use factory::{BuiltTransaction, Order, TransactionFactory};
-pub use members::{MAX_MEMBER_INDEX, Members};
+pub use members::{MAX_MEMBER_INDEX, MAX_SHARER_COUNT, Members};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 use shardnote_api::SubmitErrorCode;
@@ -33,6 +33,7 @@ use shardnote_protocol::{
     encryption::OutputRole,
     field::FieldElement,
     keys::Diversifier,
+    settlement::AnchorOpening,
     transaction::Shape,
 };
 pub use synthetic::{HOT_SHARD, SyntheticTraffic};
@@ -248,26 +249,47 @@ impl Workload {
             }
             let (start_ms, job) = self.ready_jobs.pop_front().expect("they were counted");
             let shard = self.options.members.get_shard(job.payer);
-            let Some(anchor_opening) = self.checker.get_anchor_opening(shard) else {
-                self.ready_jobs.push_back((start_ms, job));
-                continue;
-            };
-            let memberships = job.inputs.iter().map(|held| {
-                let location = held.location.as_ref()?;
-                self.checker.compute_membership(shard, location)
-            });
-            self.building_count += 1;
-            let respent_notes = job.inputs.iter().filter(|held| held.is_received);
-            self.counters.respent_note_count += respent_notes.count() as u64;
-            orders.push(Order {
-                memberships: memberships.collect(),
-                job,
-                anchor_opening,
-                start_ms,
-                seed: self.rng.random(),
-            });
+            match self.checker.get_anchor_opening(shard) {
+                Some(anchor_opening) => {
+                    orders.push(self.create_order(start_ms, job, anchor_opening))
+                }
+                None => self.ready_jobs.push_back((start_ms, job)),
+            }
         }
         orders
+    }
+
+    /// Returns a transaction of a member of `source` that pays `output` a random value, unless none
+    /// has a note. The caller builds it, passes it to [`Self::add_member_transaction`] and submits it.
+    pub(crate) fn plan_member_order(
+        &mut self,
+        now_ms: u64,
+        source: ShardId,
+        output: PlannedOutput,
+    ) -> Option<Order> {
+        let anchor_opening = self.checker.get_anchor_opening(source)?;
+        let Source::Synthetic(synthetic) = &mut self.source else {
+            return None;
+        };
+        let job = synthetic.draw_member_payment(source, output, &mut self.holdings)?;
+        Some(self.create_order(now_ms, job, anchor_opening))
+    }
+
+    fn create_order(&mut self, start_ms: u64, job: Job, anchor_opening: AnchorOpening) -> Order {
+        let memberships = job.inputs.iter().map(|held| {
+            let location = held.location.as_ref()?;
+            (self.checker).compute_membership(anchor_opening.shard, location)
+        });
+        self.building_count += 1;
+        let respent_notes = job.inputs.iter().filter(|held| held.is_received);
+        self.counters.respent_note_count += respent_notes.count() as u64;
+        Order {
+            memberships: memberships.collect(),
+            job,
+            anchor_opening,
+            start_ms,
+            seed: self.rng.random(),
+        }
     }
 
     /// Ends the history. Transfers that were planned but never submitted count as unsent.

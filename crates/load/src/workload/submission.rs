@@ -160,20 +160,45 @@ impl SubmissionQueue {
 impl Workload {
     /// Takes the transaction of an order from [`Self::plan_orders`].
     pub fn add_transaction(&mut self, mut built: BuiltTransaction) {
-        self.building_count -= 1;
-        let id = built.id;
-        if let Some(result) = built.circuit_result.take() {
-            self.counters.circuit_check_count += 1;
-            if let Err(error) = result {
-                let detail = format!("transaction {id} does not satisfy the circuit: {error}");
-                self.checker.record_violation(Property::Circuit, detail);
-            }
-        }
+        self.finish_order(&mut built);
         let due_ms = match built.job.purpose {
             Purpose::Funding => built.start_ms,
             _ => built.start_ms + self.options.proving_delays_ms[built.shape as usize],
         };
         self.queue.insert_submission(Submission::new(built, due_ms));
+    }
+
+    /// Takes the transaction of [`Self::plan_member_order`], which its client submits at `due_ms`, or
+    /// else at `now_ms`. Its notes return once it is saved or has expired.
+    pub(crate) fn add_member_transaction(
+        &mut self,
+        now_ms: u64,
+        due_ms: u64,
+        mut built: BuiltTransaction,
+    ) {
+        self.finish_order(&mut built);
+        let (id, effects) = (built.id, &built.transaction.effects);
+        let (shard, anchor_height) = (effects.shard, effects.anchor_height);
+        let submission = Submission {
+            attempt_count: 1,
+            ..Submission::new(built, due_ms)
+        };
+        (self.checker).record_request(now_ms.max(due_ms), submission.to_request());
+        self.checker.record_anchor(id, shard, anchor_height);
+        self.queue.insert_submission(submission);
+        self.queue.set_timer(id, None);
+    }
+
+    fn finish_order(&mut self, built: &mut BuiltTransaction) {
+        self.building_count -= 1;
+        if let Some(result) = built.circuit_result.take() {
+            self.counters.circuit_check_count += 1;
+            if let Err(error) = result {
+                let id = built.id;
+                let detail = format!("transaction {id} does not satisfy the circuit: {error}");
+                self.checker.record_violation(Property::Circuit, detail);
+            }
+        }
     }
 
     /// Ends the submissions of a transaction that a block holds.

@@ -6,15 +6,16 @@ use rand::{RngExt, SeedableRng, distr::weighted::WeightedIndex};
 use rand_chacha::ChaCha20Rng;
 use rand_distr::Zipf;
 use shardnote_protocol::{
-    chain::ShardId, field::FieldElement, genesis::Genesis, keys::Diversifier, note::Note,
-    transaction::Shape,
+    builder::PlannedOutput, chain::ShardId, field::FieldElement, genesis::Genesis,
+    keys::Diversifier, note::Note, transaction::Shape,
 };
 
 use super::{
     Members,
     holdings::{HeldNote, Holdings},
-    job::{Job, Payment, Purpose},
+    job::{Job, Payee, Payment, Purpose},
 };
+use crate::member_path::CONFIRMATION_MS;
 
 /// The rate of the busiest shard relative to the mean. Rates fall linearly with the shard index.
 const BUSIEST_SHARD_FACTOR: f64 = 1.25;
@@ -37,6 +38,9 @@ pub struct SyntheticTraffic {
     /// The part of the total rate that light wallets make during `duration_ms`, which a workload
     /// therefore leaves out. A workload applies the same proportion to its own shards.
     pub member_transfers_per_second: f64,
+    /// The part of the member payments that production wallets make. Storeless wallets make the rest,
+    /// with the workload's notes.
+    pub production_share: f64,
     /// Unmeasured traffic at the total rate, before and after `duration_ms`.
     pub lead_in_ms: u64,
     pub lead_out_ms: u64,
@@ -85,6 +89,7 @@ impl SyntheticTraffic {
             transfers_per_second,
             hot_shard_transfers_per_second: None,
             member_transfers_per_second: 0.0,
+            production_share: 1.0,
             lead_in_ms: 0,
             lead_out_ms: 0,
             duration_ms,
@@ -131,6 +136,31 @@ impl SyntheticTraffic {
         }
     }
 
+    /// Returns each of `shards` with `share` of its member payments per second.
+    pub(crate) fn list_member_rates(
+        &self,
+        shards: &[ShardId],
+        shard_count: usize,
+        share: f64,
+    ) -> impl Iterator<Item = (ShardId, f64)> {
+        let factor =
+            share * self.member_transfers_per_second / self.compute_total_rate(shard_count);
+        (shards.iter())
+            .map(move |&shard| (shard, self.compute_shard_rate(shard, shard_count) * factor))
+    }
+
+    /// Returns the traffic of one of `sharer_count` generators that own the same shards.
+    pub(crate) fn divide_rates(self, sharer_count: usize) -> Self {
+        let divide = |rate: f64| rate / sharer_count as f64;
+        Self {
+            transfers_per_second: divide(self.transfers_per_second),
+            hot_shard_transfers_per_second: self.hot_shard_transfers_per_second.map(divide),
+            member_transfers_per_second: divide(self.member_transfers_per_second),
+            probes_per_second: divide(self.probes_per_second),
+            ..self
+        }
+    }
+
     /// Tells whether a light wallet makes the transfer with `index`, which is due at `offset_ms`.
     fn is_member_transfer(&self, index: u64, offset_ms: u64, total_rate: f64) -> bool {
         let count_before =
@@ -168,7 +198,11 @@ impl SyntheticSource {
         let get_share =
             |shard: &ShardId| traffic.compute_shard_rate(*shard, shard_count) / total_rate;
         let epoch_ms = genesis.timing.epoch_ms;
-        let busy_seconds = (proving_delay_ms + STALL_EPOCH_COUNT * epoch_ms) as f64 / 1000.0;
+        let reservation_ms = match traffic.production_share < 1.0 {
+            true => proving_delay_ms.max(CONFIRMATION_MS),
+            false => proving_delay_ms,
+        };
+        let busy_seconds = (reservation_ms + STALL_EPOCH_COUNT * epoch_ms) as f64 / 1000.0;
         let pools = owned_shards.iter().map(|shard| {
             let rate = (total_rate + traffic.probes_per_second) * get_share(shard);
             let pool = PayerPool {
@@ -299,6 +333,37 @@ impl SyntheticSource {
         purpose: Purpose,
     ) -> Arrival {
         let payee = self.draw_payee(source);
+        match self.draw_payer(source, holdings) {
+            Some((payer, inputs, amount)) => {
+                let payments = vec![Payment::to_member(payee, amount)];
+                Arrival::Job(Job::new(payer, inputs, payments, purpose))
+            }
+            None => Arrival::Unfunded(source, self.members.get_shard(payee)),
+        }
+    }
+
+    /// Returns a job that pays `output` a random value, unless no member of `source` has a note.
+    pub fn draw_member_payment(
+        &mut self,
+        source: ShardId,
+        output: PlannedOutput,
+        holdings: &mut Holdings,
+    ) -> Option<Job> {
+        let (payer, inputs, amount) = self.draw_payer(source, holdings)?;
+        let payee = Payee::External(Box::new(PlannedOutput {
+            value: amount,
+            ..output
+        }));
+        let payments = vec![Payment { payee, amount }];
+        Some(Job::new(payer, inputs, payments, Purpose::Member))
+    }
+
+    /// Returns a member of `source`, the notes that it spends, and the amount that it pays.
+    fn draw_payer(
+        &mut self,
+        source: ShardId,
+        holdings: &mut Holdings,
+    ) -> Option<(u64, Vec<HeldNote>, u64)> {
         let payers = &mut self.pools.get_mut(&source).expect("it is owned").payers;
         while !payers.is_empty() {
             let payer = payers.swap_remove(self.rng.random_range(0..payers.len()));
@@ -309,10 +374,9 @@ impl SyntheticSource {
             }
             let value: u64 = inputs.iter().map(|held| held.note.value).sum();
             let amount = (self.rng).random_range(MIN_AMOUNT..=MAX_AMOUNT.min(value - self.fee));
-            let payments = vec![Payment::to_member(payee, amount)];
-            return Arrival::Job(Job::new(payer, inputs, payments, purpose));
+            return Some((payer, inputs, amount));
         }
-        Arrival::Unfunded(source, self.members.get_shard(payee))
+        None
     }
 
     /// Returns the jobs of the next probe, each with a delay. In turn, a second spend of a note

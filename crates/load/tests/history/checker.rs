@@ -157,6 +157,22 @@ fn finds_a_changed_clear_total_and_an_unknown_transaction() {
 }
 
 #[test]
+fn counts_the_transactions_of_another_owner_of_a_shared_shard() {
+    let mut scenario = Scenario::new();
+    scenario.checker.share_shards();
+    scenario.save_transfer();
+    let stranger = scenario.ledger.network.derive_member_key(1);
+    let transaction = scenario.build_payment(&stranger, SOURCE, &scenario.opening_note.clone(), 1);
+    scenario.save_transaction(add_proof(transaction));
+    scenario.run_epochs(3, &[]);
+    let blocks = scenario.assert_no_violation(&[]).shared_blocks;
+    let transaction_count: u64 = blocks.iter().map(|block| block.transaction_count).sum();
+    let known_count: u64 = blocks.iter().map(|block| block.known_count).sum();
+    assert!(known_count > 0);
+    assert_eq!(transaction_count, known_count + 1);
+}
+
+#[test]
 fn finds_a_note_that_is_spent_twice() {
     for expected_text in ["repeats a nullifier", "already spent"] {
         let mut scenario = Scenario::new();

@@ -10,10 +10,12 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 use rayon::prelude::*;
 use shardnote_api::SubmitErrorCode;
-use shardnote_checker::{Checker, History, Origin, Outcome, TransferRecord, UnhealthyInterval};
+use shardnote_checker::{
+    Checker, History, Origin, Outcome, SharedBlock, TransferRecord, UnhealthyInterval,
+};
 use shardnote_ledger::testing::TestLedger;
 use shardnote_load::{
-    LoadResult, Measurement,
+    LoadResult, Measurement, Sharer,
     simulator::Simulator,
     workload::{
         Members, SyntheticTraffic, Trace, TraceRow, Traffic, TransactionFactory, Workload,
@@ -161,6 +163,7 @@ impl Driver {
             duration_ms: 5000,
             proving_delay_ms: STEP_MS,
             owned_shards: self.workload.checker().list_owned_shards(),
+            sharer: Sharer::SOLE_OWNER,
             has_hot_shard: true,
             counters: self.workload.counters().clone(),
             funds_waits_ms: self.workload.get_funds_waits_ms().to_vec(),
@@ -485,6 +488,32 @@ fn parts_merge_into_one_report() {
     let report = total.to_report();
     assert_eq!(report["outcomes"], serde_json::json!({ "settled": 80 }));
     assert_eq!(report["violations"], serde_json::json!([]));
+}
+
+#[test]
+fn merge_finds_a_transaction_that_no_generator_of_a_shared_shard_has_sent() {
+    for (known_counts, expected_violation_count) in [([3, 2], 0), ([3, 1], 1)] {
+        let [mut total, second] = [0, 1].map(|index| {
+            let mut result = Driver::start(create_traffic(4.0, 1000), &[0, 1], 1000).finish();
+            result.sharer = Sharer { index, count: 2 };
+            result.history.shared_blocks.push(SharedBlock {
+                shard: ShardId(1),
+                timestamp_ms: result.start_ms,
+                transaction_count: 5,
+                known_count: known_counts[index],
+            });
+            Measurement::new(&result, &[])
+        });
+        assert!(total.check_is_complete().is_err());
+        assert_eq!(total.to_report()["violations"], serde_json::json!([]));
+        total.add_part(second).unwrap();
+        total.check_is_complete().unwrap();
+        let violations = total.to_report()["violations"].take();
+        assert_eq!(
+            violations.as_array().unwrap().len(),
+            expected_violation_count
+        );
+    }
 }
 
 #[test]

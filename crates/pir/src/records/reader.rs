@@ -24,6 +24,7 @@ use crate::{Operators, QueryError, client::QueryKeys, table::xor_into};
 pub struct RecordReader {
     shard: ShardId,
     height: u64,
+    counts: LeafCounts,
     local_frontier: Frontier,
     receipt_frontier: Frontier,
     next_position: u64,
@@ -61,6 +62,10 @@ impl RecordReader {
         Self {
             shard,
             height,
+            counts: LeafCounts {
+                local: local_frontier.leaf_count(),
+                receipt: receipt_frontier.leaf_count(),
+            },
             next_position: receipt_frontier.leaf_count(),
             tail_position: local_frontier.leaf_count(),
             local_frontier,
@@ -72,6 +77,11 @@ impl RecordReader {
     /// Returns the height of the newest checkpoint.
     pub fn height(&self) -> u64 {
         self.height
+    }
+
+    /// Returns the sizes of both trees at the newest checkpoint.
+    pub fn counts(&self) -> LeafCounts {
+        self.counts
     }
 
     /// Returns the first leaf of the receipt tree whose table has not been read.
@@ -106,10 +116,7 @@ impl RecordReader {
         let request = RecordRequest {
             shard: self.shard,
             height: self.height,
-            counts: LeafCounts {
-                local: self.local_frontier.leaf_count(),
-                receipt: self.receipt_frontier.leaf_count(),
-            },
+            counts: self.counts,
             next_position: self.next_position,
             tail_position: self.tail_position,
             explicit_share: explicit_share.into(),
@@ -185,6 +192,7 @@ impl RecordReader {
             return Err(QueryError::InvalidReply);
         }
         self.height = checkpoint.proof.header.height;
+        self.counts = checkpoint.leaf_counts();
         self.local_frontier.clone_from(&checkpoint.local_frontier);
         (self.receipt_frontier).clone_from(&checkpoint.receipt_frontier);
         (self.next_position, self.tail_position) = (next_position, tail_position);
@@ -207,6 +215,34 @@ impl RecordReader {
             records,
             record_groups,
         })
+    }
+
+    /// For a load generator: moves past `update`, so that the next request equals the one after
+    /// [`Self::accept_update`], which must not follow. It extends no tree, so the records are
+    /// unverified. Without `query`, it opens no answer.
+    pub fn skim_update(
+        &mut self,
+        query: Option<&RecordQuery>,
+        update: RecordUpdate,
+    ) -> Result<Vec<Record>, QueryError> {
+        let header = &update.proof.header;
+        let (_, summary) = header.shard_summary().ok_or(QueryError::InvalidReply)?;
+        let (mut next_position, mut records) = (self.next_position, Vec::new());
+        for answer in update.answers {
+            if !answer.header.positions().contains(&next_position) {
+                return Err(QueryError::InvalidReply);
+            }
+            next_position = answer.end_position();
+            if let Some(query) = query {
+                records.extend(query.open_answer(answer)?);
+            }
+        }
+        (self.height, self.next_position) = (header.height, next_position);
+        self.counts = LeafCounts {
+            local: summary.batch_count,
+            receipt: summary.minted_seal.leaf_count,
+        };
+        Ok(records)
     }
 }
 
