@@ -18,7 +18,7 @@ use shardnote_protocol::{
     request::{PaymentUri, get_tag_period},
     spend_context::LeafCounts,
 };
-use shardnote_wallet::{KeyDerivation, MemoryStorage, WalletOptions};
+use shardnote_wallet::{KeyDerivation, MemoryStorage, TokioRuntime, WalletOptions};
 use shardnote_wallet_core::{
     Wallet,
     account::Account,
@@ -35,6 +35,7 @@ use shardnote_wallet_core::{
 use super::{
     prover::{PaymentTimes, ProverContext, SimulatedProver},
     recorder::Recorder,
+    transport::{ConnectionSettings, StorelessConnector},
 };
 use crate::network::BenchmarkNetwork;
 
@@ -54,6 +55,7 @@ pub(super) struct DeviceFactory {
     prover_context: Arc<ProverContext>,
     /// Storeless wallets verify almost nothing, so they share one.
     storeless_tracker: CommitteeTracker,
+    storeless_settings: Arc<ConnectionSettings>,
 }
 
 /// The database of a storeless wallet, which exists only once that falls back to a sync.
@@ -70,8 +72,8 @@ pub(super) struct Device {
     storage: Arc<MemoryStorage>,
 }
 
-/// An open wallet. Like a new `shardnote wallet` process, it shares no connection, TLS ticket or
-/// verified certificate with another.
+/// An open wallet. Like a new `shardnote wallet` process, it shares no connection or TLS ticket with
+/// another. Only the cache of verified signatures belongs to the whole process.
 pub(super) struct Session {
     pub wallet: Wallet,
     byte_counter: ByteCounter,
@@ -95,6 +97,10 @@ impl DeviceFactory {
         transaction.commit()?;
         Ok(Self {
             empty_database,
+            storeless_settings: Arc::new(ConnectionSettings::new(
+                network.network.genesis.id(),
+                &network.client_options,
+            )),
             storeless_tracker: CommitteeTracker::new(
                 Arc::clone(&network.network.genesis),
                 &network.network.key_changes,
@@ -164,42 +170,36 @@ impl DeviceFactory {
         })
     }
 
-    /// Opens a storeless wallet with new keys on `shard`, and returns the counter of its TCP payload.
+    /// Opens a storeless wallet with new keys on `shard`, and returns it with its connector.
     pub fn create_storeless_wallet(
         self: &Arc<Self>,
         shard: ShardId,
-    ) -> Result<(StorelessWallet, ByteCounter)> {
+    ) -> Result<(StorelessWallet, StorelessConnector)> {
         let (secret, committees) = (self.generate_secret(shard), &self.storeless_tracker);
         let account = Arc::new(create_account(
             secret.derive_keys(shard).0,
             &secret,
             committees.clone(),
         ));
-        let (platform, byte_counter) = self.create_platform();
+        let connector = StorelessConnector::new(Arc::clone(&self.storeless_settings));
+        let platform = Platform {
+            gateway_urls: Vec::new(),
+            connector: Arc::new(connector.clone()),
+            clock: Arc::new(TokioRuntime),
+            executor: Arc::new(InlineExecutor),
+        };
         let context = Context {
             gateways: Gateways::new(&self.network, committees, &platform)?,
             account: Arc::clone(&account),
             clock: platform.clock,
-            executor: Arc::new(InlineExecutor),
+            executor: platform.executor,
             storage: Arc::new(LazyStorage {
                 factory: Arc::clone(self),
                 account,
                 storage: OnceLock::new(),
             }),
         };
-        Ok((StorelessWallet::new(context, &self.network), byte_counter))
-    }
-
-    fn create_platform(&self) -> (Platform, ByteCounter) {
-        let byte_counter = ByteCounter::default();
-        let options = WalletOptions {
-            client: ClientOptions {
-                tcp_byte_counter: Some(byte_counter.clone()),
-                ..self.client_options.clone()
-            },
-            ..WalletOptions::default()
-        };
-        (Platform::from(&options), byte_counter)
+        Ok((StorelessWallet::new(context, &self.network), connector))
     }
 
     fn generate_secret(&self, shard: ShardId) -> Secret {
@@ -249,8 +249,15 @@ impl DeviceFactory {
         device: &Device,
         times: Arc<PaymentTimes>,
     ) -> Result<Session> {
-        let ((platform, byte_counter), committees) =
-            (self.create_platform(), self.create_tracker());
+        let byte_counter = ByteCounter::default();
+        let options = WalletOptions {
+            client: ClientOptions {
+                tcp_byte_counter: Some(byte_counter.clone()),
+                ..self.client_options.clone()
+            },
+            ..WalletOptions::default()
+        };
+        let (platform, committees) = (Platform::from(&options), self.create_tracker());
         let (key, spending_key) = device.secret.derive_keys(device.shard);
         let mut unlocked = UnlockedWallet {
             context: Context {

@@ -64,14 +64,6 @@ impl WalletKind {
             Self::Storeless => format!("storeless_{name}"),
         }
     }
-
-    /// Storeless wallets have many more values, so theirs are coarser.
-    fn significant_digit_count(self) -> u32 {
-        match self {
-            Self::Production => 3,
-            Self::Storeless => 2,
-        }
-    }
 }
 
 /// A number of events for each window in which one was due, by the window's index.
@@ -119,11 +111,10 @@ pub struct MemberMeasurement {
     outage_windows: BTreeSet<usize>,
 }
 
-/// Rounds `value` up to the significant digits of `kind`, which keeps the histograms small.
-fn round_up(kind: WalletKind, value: Option<u64>) -> u32 {
+/// Rounds `value` up to `digit_count` significant digits, which keeps the histograms small.
+fn round_up(value: Option<u64>, digit_count: u32) -> u32 {
     value.map_or(NEVER, |value| {
-        let digit_count = value.max(1).ilog10() + 1;
-        let unit = 10u64.pow(digit_count.saturating_sub(kind.significant_digit_count()));
+        let unit = 10u64.pow((value.max(1).ilog10() + 1).saturating_sub(digit_count));
         value.next_multiple_of(unit).min(u64::from(NEVER - 1)) as u32
     })
 }
@@ -192,7 +183,13 @@ impl MemberMeasurement {
     ) {
         let window = self.get_window((offset_ms / WINDOW_MS) as usize);
         let figures = window.entry(kind).or_default();
-        (figures.entry(figure).or_default()).add_value(round_up(kind, value));
+        // The many latencies of storeless wallets would make a file several times as large.
+        let digit_count = match (kind, figure) {
+            (WalletKind::Production, _)
+            | (_, Figure::PayerBytes | Figure::WalletBytes | Figure::SameShardBytes) => 3,
+            _ => 2,
+        };
+        (figures.entry(figure).or_default()).add_value(round_up(value, digit_count));
     }
 
     /// Adds the bytes of both wallets of a payment to `payee_shard`.
@@ -204,7 +201,7 @@ impl MemberMeasurement {
         byte_count: Option<u64>,
     ) {
         self.add_value(offset_ms, kind, Figure::WalletBytes, byte_count);
-        (self.shard_bytes.entry(payee_shard.0).or_default()).add_value(round_up(kind, byte_count));
+        (self.shard_bytes.entry(payee_shard.0).or_default()).add_value(round_up(byte_count, 3));
     }
 
     /// Returns the failures with `step` and `cause` so far.

@@ -6,7 +6,7 @@
 //! | `device`, `prover` | Run the production wallet core in memory, with simulated proofs |
 //! | `payments` | Runs and measures the payments of one kind of wallet |
 //! | `payers`, `production` | Fund the production wallets, and make their steps |
-//! | `storeless` | The same steps with wallets that verify and store nothing |
+//! | `storeless`, `transport` | The same steps with wallets that verify and store nothing, and their connections |
 //! | `pacing` | Spreads the work of the waits that are already paid |
 //! | `syncs` | The daily syncs of other wallets |
 //! | `pairs` | The same path with `shardnote wallet` processes and real proofs |
@@ -27,11 +27,12 @@ mod recorder;
 mod schedule;
 mod storeless;
 mod syncs;
+mod transport;
 
-use std::{ops::Range, sync::Arc, thread::available_parallelism};
+use std::{iter::repeat_n, ops::Range, sync::Arc, thread::available_parallelism};
 
 use anyhow::{Result, ensure};
-use futures::future::OptionFuture;
+use futures::future::{OptionFuture, try_join, try_join_all};
 pub use measurement::MemberMeasurement;
 pub(crate) use recorder::Recorder;
 pub(crate) use schedule::{CONFIRMATION_MS, LEAD_IN_MS, LEAD_OUT_MS};
@@ -185,28 +186,33 @@ impl MemberPath {
 
     /// Runs the payments whose Pay is in `period_ms`, and returns after the last wait.
     ///
-    /// Wallets compute inline, so each kind gets a runtime of its own. On the caller's they would delay
-    /// its submissions and observations, which would then time out. All storeless wallets receive an
-    /// update at the same moment, so theirs leaves a quarter of the cores to the wallets that are timed.
+    /// Wallets compute inline, so they get runtimes of their own. On the caller's they would delay its
+    /// submissions and observations, which would then time out.
     pub async fn run(self: Arc<Self>, period_ms: Range<u64>) -> Result<MemberMeasurement> {
         self.recorder.set_start(period_ms.start);
         let core_count = available_parallelism()?.get();
-        let storeless = self.storeless.clone().map(|payments| {
-            let thread_count = core_count - core_count / 4;
-            run_on_new_runtime("storeless", thread_count, payments.run(period_ms.start))
+        // All storeless wallets receive an update at the same moment, so they leave a quarter of the cores
+        // to the wallets that are timed. With one thread in a runtime, no update wakes another thread.
+        let runtime_count = core_count - core_count / 4;
+        let storeless =
+            (self.storeless.iter()).flat_map(|payments| repeat_n(payments, runtime_count));
+        let storeless = storeless.map(|payments| {
+            let run = Arc::clone(payments).run(period_ms.start, runtime_count);
+            run_on_new_runtime("storeless", 1, run)
         });
+        let storeless = try_join_all(Vec::from_iter(storeless));
         let wallets = Arc::clone(&self).run_wallets(period_ms);
-        let (storeless_result, result) = tokio::join!(
-            OptionFuture::from(storeless),
-            run_on_new_runtime("wallets", core_count, wallets)
-        );
-        storeless_result.transpose().and(result)?;
+        try_join(
+            storeless,
+            run_on_new_runtime("wallets", core_count, wallets),
+        )
+        .await?;
         Ok(self.recorder.lock_measurement().clone())
     }
 
     async fn run_wallets(self: Arc<Self>, period_ms: Range<u64>) {
         let (recorder, rate) = (&self.recorder, self.payments_per_second);
-        let payments = (self.production.clone()).map(|payments| payments.run(period_ms.start));
+        let payments = (self.production.clone()).map(|payments| payments.run(period_ms.start, 1));
         let syncs_and_samples = (rate > 0.0).then_some(async {
             let times_ms = MemberMeasurement::list_sample_times_ms(&period_ms);
             let network = self.is_first_part.then_some(&self.network);

@@ -95,10 +95,14 @@ impl<S: PaymentSteps> MemberPayments<S> {
         })
     }
 
-    /// The first Pay is at `start_ms`. Returns after the last wait.
-    pub async fn run(self: Arc<Self>, start_ms: u64) {
+    /// Makes the share of one of `runner_count` concurrent calls. The first Pay is at `start_ms`.
+    /// Returns after the last wait.
+    pub async fn run(self: Arc<Self>, start_ms: u64, runner_count: usize) {
         let (sources, rates): (Vec<_>, Vec<_>) = self.rates.iter().copied().unzip();
-        let (rate, clock) = (rates.iter().sum(), self.recorder.clock);
+        let (rate, clock) = (
+            rates.iter().sum::<f64>() / runner_count as f64,
+            self.recorder.clock,
+        );
         let source_index = WeightedIndex::new(rates).expect("a generator owns a shard");
         let (shard_count, mut tasks) = (self.shard_count, JoinSet::new());
         for offset_ms in list_offsets_ms(rate, self.traffic.duration_ms) {

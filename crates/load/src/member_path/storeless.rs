@@ -4,7 +4,6 @@
 use std::{sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, ensure};
-use shardnote_api::ByteCounter;
 use shardnote_checker::PayeeView;
 use shardnote_light_wallet::storeless::{PaymentEnd, StorelessInvoice, StorelessWallet};
 use shardnote_protocol::{
@@ -22,6 +21,7 @@ use super::{
     payments::{Arrival, PayeeProgress, PayerProgress, PaymentSteps},
     recorder::Recorder,
     schedule::WAIT_MS,
+    transport::StorelessConnector,
 };
 use crate::workload::TransactionFactory;
 
@@ -34,7 +34,7 @@ pub(super) struct StorelessSteps {
 /// A payee with an open invoice.
 pub(super) struct Payee {
     wallet: StorelessWallet,
-    byte_counter: ByteCounter,
+    connector: StorelessConnector,
     invoice: StorelessInvoice,
 }
 
@@ -89,12 +89,12 @@ impl PaymentSteps for StorelessSteps {
     type Payee = Box<Payee>;
 
     async fn create_invoice(&self, shard: ShardId) -> Result<(Box<Payee>, PaymentUri)> {
-        let (wallet, byte_counter) = self.factory.create_storeless_wallet(shard)?;
+        let (wallet, connector) = self.factory.create_storeless_wallet(shard)?;
         let invoice = (wallet.issue_invoice(self.factory.get_first_counts(shard))).await?;
         let request = invoice.request.clone();
         let payee = Payee {
             wallet,
-            byte_counter,
+            connector,
             invoice,
         };
         Ok((Box::new(payee), request))
@@ -107,7 +107,7 @@ impl PaymentSteps for StorelessSteps {
         progress: &mut PayerProgress,
     ) -> Result<()> {
         let clock = self.recorder.clock;
-        let (wallet, byte_counter) = self.factory.create_storeless_wallet(arrival.source)?;
+        let (wallet, connector) = self.factory.create_storeless_wallet(arrival.source)?;
         let request = self.prepare_payment(&wallet, arrival, invoice).await?;
         let proved_ms = *(progress.times.proved_ms)
             .get_or_init(|| clock.time_ms() + self.factory.proving_delay_ms());
@@ -120,7 +120,7 @@ impl PaymentSteps for StorelessSteps {
             }
         );
         progress.settled_ms = Some(clock.time_ms());
-        progress.byte_count = Some(byte_counter.byte_count());
+        progress.byte_count = Some(connector.byte_count());
         Ok(())
     }
 
@@ -131,14 +131,14 @@ impl PaymentSteps for StorelessSteps {
     ) -> Result<()> {
         let Payee {
             wallet,
-            byte_counter,
+            connector,
             invoice,
         } = *payee;
         let (owner, clock) = (invoice.request.address.owner, self.recorder.clock);
         let record_time = || _ = progress.paid_ms.get_or_init(|| clock.time_ms());
         let duration = Duration::from_millis(WAIT_MS);
         let received = (wallet.wait_for_payment(invoice, duration, record_time)).await?;
-        progress.byte_count = Some(byte_counter.byte_count());
+        progress.byte_count = Some(connector.byte_count());
         ensure!(
             received > 0,
             StepError {
