@@ -39,6 +39,8 @@ struct StorelessListener<'a, F> {
     position: Position,
     pacer: StreamPacer,
     has_synced: bool,
+    /// Whether an update has skipped unminted blocks since the last sync.
+    has_tail_gap: bool,
     /// The least monotonic time minus timestamp of any block.
     min_delay_ms: i128,
     fault_count: usize,
@@ -97,6 +99,7 @@ impl StorelessWallet {
             position,
             pacer: StreamPacer::new(context),
             has_synced: false,
+            has_tail_gap: false,
             fault_count: 0,
             has_expired: false,
             withheld_at: None,
@@ -198,6 +201,10 @@ impl<'a, F: FnMut()> StorelessListener<'a, F> {
             if let Err(fault) = result.and_then(|()| self.check_fence(&mut backlog)) {
                 break fault;
             }
+            // A light wallet keeps reading its stream during this sync. Here the replies queue up.
+            if self.has_tail_gap {
+                Box::pin(self.run_sync()).await?;
+            }
         };
         (self.pacer).record_fault(&fault, context.clock.monotonic_time());
         context.clock.sleep(tick).await;
@@ -219,7 +226,8 @@ impl<'a, F: FnMut()> StorelessListener<'a, F> {
         let (header, now) = (&update.proof.header, context.clock.monotonic_time());
         let (timestamp_ms, ledger_time_ms) = (header.context.timestamp_ms, header.ledger_time_ms());
         let active_time_ms = header.active_time_ms().unwrap_or(0);
-        if !update.answers.is_empty() {
+        self.has_tail_gap |= update.has_tail_gap;
+        if !update.answers.is_empty() || !update.tail_answers.is_empty() {
             (self.fault_count, self.has_expired) = (0, false);
         }
         let query = (self.received == 0).then_some(&stream.query);
@@ -275,7 +283,7 @@ impl<'a, F: FnMut()> StorelessListener<'a, F> {
         }
     }
 
-    /// Continues at a new checkpoint, after a complete sync if the shard has minted an unread leaf.
+    /// Continues at a new checkpoint, after a complete sync if either tree has an unread leaf.
     async fn restart_reader(&mut self) -> Result<()> {
         let context = &self.pool().context;
         let spend_context = self
@@ -283,15 +291,25 @@ impl<'a, F: FnMut()> StorelessListener<'a, F> {
             .fetch_spend_context(self.position.reader.counts())
             .await?;
         let mut cursor = Cursor::from_checkpoint(spend_context.update.checkpoint);
-        if cursor.receipt_frontier.leaf_count() == self.position.reader.next_position() {
+        let reader = &self.position.reader;
+        if cursor.receipt_frontier.leaf_count() == reader.next_position()
+            && cursor.local_frontier.leaf_count() == reader.tail_position()
+        {
             context.clock.sleep(context.get_epoch_duration(1)).await;
         } else {
-            (WaitOrigins::default().run_sync(&self.wallet.synchronizer)).await?;
-            let balance = context.read_store(|store| store.compute_balance()).await?;
-            self.record_value(balance.private.0);
-            (cursor, self.has_synced) = (context.read_cursor().await?, true);
+            self.run_sync().await?;
+            cursor = context.read_cursor().await?;
         }
         (self.position, self.has_expired) = (Position::new(context, cursor), false);
+        Ok(())
+    }
+
+    /// Runs the complete sync of a light wallet, which creates the database.
+    async fn run_sync(&mut self) -> Result<()> {
+        (WaitOrigins::default().run_sync(&self.wallet.synchronizer)).await?;
+        let balance = (self.pool().context).read_store(|store| store.compute_balance());
+        self.record_value(balance.await?.private.0);
+        (self.has_synced, self.has_tail_gap) = (true, false);
         Ok(())
     }
 

@@ -15,7 +15,7 @@ use crate::{
     harness::{Device, EPOCH, HOME_SHARD, REMOTE_SHARD, World},
 };
 
-const WAIT_EPOCH_COUNT: u32 = 20;
+const WAIT_EPOCH_COUNT: u32 = 14;
 const VALUE: u64 = 50;
 
 #[derive(Clone, Copy, Debug)]
@@ -144,9 +144,13 @@ async fn payee_makes_the_calls_of_a_light_wallet() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn payee_shows_nothing_while_its_payment_is_not_minted() {
+async fn payee_shows_only_same_shard_payments_while_the_root_is_down() {
     let failure = Failure::Chain(ChainId::Root);
-    assert_eq!(run_payee(true, failure, REMOTE_SHARD).await.0, 0);
+    for (source, expected_value) in [(HOME_SHARD, VALUE), (REMOTE_SHARD, 0)] {
+        let expected = run_payee(false, failure, source).await;
+        assert_eq!(expected.0, expected_value);
+        assert_eq!(run_payee(true, failure, source).await, expected);
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -237,7 +237,18 @@ impl RecordReader {
                 records.extend(query.open_answer(answer)?);
             }
         }
-        (self.height, self.next_position) = (header.height, next_position);
+        let mut tail_position =
+            (self.tail_position).max(update.tail_start.min(summary.batch_count));
+        for answer in update.tail_answers {
+            if answer.header.is_local {
+                tail_position = tail_position.max(answer.end_position());
+            }
+            if let Some(query) = query {
+                records.extend(query.open_answer(answer)?);
+            }
+        }
+        self.height = header.height;
+        (self.next_position, self.tail_position) = (next_position, tail_position);
         self.counts = LeafCounts {
             local: summary.batch_count,
             receipt: summary.minted_seal.leaf_count,
