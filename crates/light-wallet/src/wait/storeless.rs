@@ -46,6 +46,7 @@ struct StorelessListener<'a, F> {
     fault_count: usize,
     has_expired: bool,
     withheld_at: Option<Duration>,
+    large_answer_at: Option<Duration>,
 }
 
 /// What the next request and the timers need of the newest checkpoint.
@@ -103,6 +104,7 @@ impl StorelessWallet {
             fault_count: 0,
             has_expired: false,
             withheld_at: None,
+            large_answer_at: None,
         };
         let interval = context.get_epoch_duration(FENCE_INTERVAL_EPOCH_COUNT);
         let (fences, mut last_result) = (FenceSchedule::new(context.clone(), interval), Ok(()));
@@ -226,6 +228,9 @@ impl<'a, F: FnMut()> StorelessListener<'a, F> {
         let (header, now) = (&update.proof.header, context.clock.monotonic_time());
         let (timestamp_ms, ledger_time_ms) = (header.context.timestamp_ms, header.ledger_time_ms());
         let active_time_ms = header.active_time_ms().unwrap_or(0);
+        if update.answers.iter().any(|answer| answer.is_table_large()) {
+            self.large_answer_at = Some(now);
+        }
         self.has_tail_gap |= update.has_tail_gap;
         if !update.answers.is_empty() || !update.tail_answers.is_empty() {
             (self.fault_count, self.has_expired) = (0, false);
@@ -254,9 +259,12 @@ impl<'a, F: FnMut()> StorelessListener<'a, F> {
         .flatten()
         .find(|&(leaf_count, _)| leaf_count > next_position);
         let memory = context.get_epoch_duration(LAG_MEMORY_EPOCH_COUNT);
-        let timeout = match self.withheld_at {
-            Some(time) if now < time + memory => pool.timeout() * LAG_TIMEOUT_FACTOR,
-            _ => pool.timeout(),
+        let is_recent = |time: Option<Duration>, age| time.is_some_and(|time| now < time + age);
+        let timeout = match is_recent(self.withheld_at, memory)
+            || is_recent(self.large_answer_at, pool.timeout())
+        {
+            true => pool.timeout() * LAG_TIMEOUT_FACTOR,
+            false => pool.timeout(),
         };
         match backlog.mint {
             Some((_, since_ms))

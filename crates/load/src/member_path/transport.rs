@@ -54,6 +54,8 @@ const USER_AGENT: &str = "tonic/0.14.11";
 /// A compression flag and a length precede each gRPC message.
 const MESSAGE_PREFIX_SIZE: usize = 5;
 
+type Addresses = Arc<[SocketAddr]>;
+
 /// What the connections of all storeless wallets have in common.
 pub(super) struct ConnectionSettings {
     tls: TlsConnector,
@@ -61,7 +63,7 @@ pub(super) struct ConnectionSettings {
     connect_timeout: Duration,
     request_timeout: Duration,
     /// By host and port. A lookup for each connection would take a thread.
-    addresses: RwLock<HashMap<(String, u16), Arc<[SocketAddr]>>>,
+    addresses: RwLock<HashMap<(String, u16), Addresses>>,
 }
 
 /// Creates the connections of one wallet.
@@ -108,7 +110,7 @@ impl ConnectionSettings {
         }
     }
 
-    async fn resolve_host(&self, host: &str, port: u16) -> io::Result<Arc<[SocketAddr]>> {
+    async fn resolve_host(&self, host: &str, port: u16) -> io::Result<Addresses> {
         let key = (host.to_owned(), port);
         if let Some(addresses) = self.addresses.read().await.get(&key) {
             return Ok(Arc::clone(addresses));
