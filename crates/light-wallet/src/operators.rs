@@ -1,11 +1,12 @@
 //! Rule LIGHT-1: chooses the entry gateway and the 3 peers of each query, and replaces them.
 
 use std::{
+    pin::pin,
     sync::{Arc, Mutex, MutexGuard},
     time::Duration,
 };
 
-use futures::future::join_all;
+use futures::future::{Either, join_all, select};
 use shardnote_pir::{Exchange, QueryError};
 use shardnote_protocol::{
     digest::Digest,
@@ -170,6 +171,7 @@ impl OperatorPool {
             let value = attempt(Arc::clone(&gateway)).await?;
             // An operator that has lost as an entry gateway would also delay a query as a peer.
             let losers = (gateways.iter()).take_while(|other| !Arc::ptr_eq(other, &gateway));
+            let losers = losers.chain(gateways.iter().filter(|other| !other.is_healthy()));
             (self.lock_state().operators).sort_by_key(|operator| {
                 (losers.clone()).any(|loser| operator.urls.iter().any(|url| loser.has_url(url)))
             });
@@ -296,8 +298,13 @@ impl OperatorPool {
             for exchange in exchanges.iter_mut() {
                 calls.push(self.send_timed_calls(&group, exchange, timeout, ticks_per_epoch));
             }
+            let (shard, epoch) = (self.context.shard(), self.context.get_epoch_duration(1));
+            let silence = (group.entry).wait_for_silence(shard, 2 * epoch, self.timeout());
             // A reply that arrives after another call's fault is kept, so a slow link makes progress.
-            (join_all(calls).await.into_iter()).collect::<Result<(), _>>()?;
+            match select(pin!(join_all(calls)), pin!(silence)).await {
+                Either::Left((results, _)) => results.into_iter().collect::<Result<(), _>>()?,
+                Either::Right((fault, _)) => return Err(fault.into()),
+            }
             Ok(group.entry)
         });
         let entry = entry.await?;

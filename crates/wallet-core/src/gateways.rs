@@ -13,7 +13,7 @@ use std::{
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use rand::seq::SliceRandom;
 use shardnote_api::{ApiError, GatewayClient, MIN_RESPONSE_BYTES_PER_SECOND};
-use shardnote_protocol::{committee_tracker::CommitteeTracker, network::Network};
+use shardnote_protocol::{chain::ShardId, committee_tracker::CommitteeTracker, network::Network};
 
 use crate::{
     backoff::Backoff,
@@ -114,6 +114,24 @@ impl Gateway {
                 Err(GatewayFault::Timeout(_))
                     if transport.received_byte_count() - byte_count >= min_byte_count => {}
                 result => return result,
+            }
+        }
+    }
+
+    /// Runs beside a call that may take long. After each `interval` it requests the checkpoint of `shard`, and
+    /// returns once the gateway has sent nothing for `timeout` after that.
+    pub async fn wait_for_silence(
+        &self,
+        shard: ShardId,
+        interval: Duration,
+        timeout: Duration,
+    ) -> GatewayFault {
+        loop {
+            self.clock.sleep(interval).await;
+            let request = self.client.get_checkpoint(shard);
+            let result = self.await_while_receiving(timeout.max(self.proxy_timeout), request);
+            if let Err(fault @ GatewayFault::Timeout(_)) = result.await {
+                return fault;
             }
         }
     }

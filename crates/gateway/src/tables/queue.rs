@@ -24,10 +24,9 @@ use crate::queue_share::{Reservation, SharedCapacity};
 const MAX_ANSWER_BYTES: usize = 512 << 20;
 /// A smaller answer counts as this many bytes.
 const MIN_ANSWER_BYTES: usize = 64 << 10;
-/// A pass over more bytes, which take about 25 ms to read, is divided among the cores.
+/// A pass over more bytes, which take about 25 ms to read, is divided among the cores. A smaller one
+/// has a thread of its own, because in the pool it would wait for the large ones.
 const MAX_SERIAL_PASS_BYTES: usize = 256 << 20;
-/// This many jobs cost as much as reading their rows.
-const JOBS_PER_READ: usize = 64;
 /// A pass on one thread can always run beside a divided one.
 const MIN_CONCURRENT_PASS_COUNT: usize = 2;
 
@@ -171,8 +170,7 @@ impl QueueState {
     fn run_pass(&self, mut batch: Batch<Option<PassKey>, (Job, QueuedJob)>) {
         (batch.jobs).retain(|(_, queued_job)| !queued_job.reply.is_closed());
         let (jobs, queued_jobs): (Vec<_>, Vec<_>) = batch.jobs.into_iter().unzip();
-        let work = batch.byte_count.saturating_mul(JOBS_PER_READ + jobs.len()) / JOBS_PER_READ;
-        let pool = (work > MAX_SERIAL_PASS_BYTES).then_some(&self.pool);
+        let pool = (batch.byte_count > MAX_SERIAL_PASS_BYTES).then_some(&self.pool);
         let answers = (self.workers.metrics.table_passes)
             .measure_pass(jobs.len(), || self.tables.answer_jobs_in_pool(pool, jobs));
         self.lock_batches().finish_batch(batch.key);

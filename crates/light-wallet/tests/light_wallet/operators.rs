@@ -137,3 +137,45 @@ async fn sync_outlasts_window_of_its_manifest() {
             .any(|call| call.method == "GetManifest")
     );
 }
+
+/// The limit has one epoch for the hedge, and one for the sync.
+#[tokio::test(start_paused = true)]
+async fn sync_does_not_wait_for_the_timeout_of_a_silent_entry_gateway() {
+    let world = World::start().await;
+    let phone = world.create_funded_wallet(100).await;
+    let entry_index = world.take_calls().last().unwrap().operator_index;
+    world.set_fault(entry_index, Some(Fault::Silent));
+    for is_background in [false, true] {
+        let (process, started_at) = (phone.open_again(), tokio::time::Instant::now());
+        match is_background {
+            true => drop(process.sync_closed_days().await.unwrap()),
+            false => drop(process.sync().await.unwrap()),
+        }
+        assert!(
+            started_at.elapsed() < 2 * EPOCH,
+            "{:?}",
+            started_at.elapsed()
+        );
+    }
+}
+
+/// A query has a timeout of 15 epochs.
+#[tokio::test(start_paused = true)]
+async fn sync_leaves_an_entry_gateway_that_falls_silent_during_its_queries() {
+    let world = World::start().await;
+    let phone = world.create_funded_wallet(100).await;
+    let entry_index = world.take_calls().last().unwrap().operator_index;
+    let silence_entry = async {
+        while !world.take_calls().iter().any(|call| call.method == "Query") {
+            tokio::time::sleep(EPOCH / 200).await;
+        }
+        // The first query has its reply after 20 ms, and the next starts after 30.
+        tokio::time::sleep(std::time::Duration::from_millis(22)).await;
+        world.set_fault(entry_index, Some(Fault::Silent));
+    };
+    let started_at = tokio::time::Instant::now();
+    let (result, ()) = tokio::join!(phone.sync(), silence_entry);
+    result.unwrap();
+    let duration = started_at.elapsed();
+    assert!((5 * EPOCH..7 * EPOCH).contains(&duration), "{duration:?}");
+}

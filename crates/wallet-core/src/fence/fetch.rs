@@ -1,8 +1,12 @@
 //! Asks gateways for a fence.
 
-use std::{sync::Arc, time::Duration};
+use std::{future::pending, pin::pin, sync::Arc, time::Duration};
 
-use futures::{StreamExt, stream::FuturesUnordered};
+use futures::{
+    StreamExt,
+    future::{Either, select},
+    stream::FuturesUnordered,
+};
 use rand::RngExt;
 use shardnote_api::ApiError;
 use shardnote_protocol::{fence::FenceRequest, header::Header};
@@ -16,7 +20,8 @@ use crate::{
 
 /// One more than a gateway waits for votes.
 const TIMEOUT_EPOCH_COUNT: u32 = 6;
-/// A light wallet shows its connections to another operator only after this long (rule LIGHT-5).
+/// A light wallet shows its connections to another operator only after this long (rule LIGHT-5), or
+/// after one epoch in which its entry gateway has answered no other call either.
 const LIGHT_FAILOVER_EPOCH_COUNT: u32 = 3;
 
 /// Returns a new fence of the process.
@@ -38,7 +43,8 @@ pub(super) async fn fetch_fence(context: &Context) -> Option<VerifiedFence> {
 pub(crate) async fn fetch_fenced_header(context: &Context) -> Option<Header> {
     let (clock, gateways) = (&context.clock, context.gateways.list_by_preference());
     let next_delay = context.get_epoch_duration(1) / 4;
-    let mut delay = match context.account.reads_by_tags() {
+    let mut watches_entry = context.account.reads_by_tags();
+    let mut delay = match watches_entry {
         true => context.get_epoch_duration(LIGHT_FAILOVER_EPOCH_COUNT),
         false => next_delay,
     };
@@ -51,7 +57,18 @@ pub(crate) async fn fetch_fenced_header(context: &Context) -> Option<Header> {
             None => delay = Duration::MAX,
         }
         let timeout = std::mem::replace(&mut delay, next_delay);
-        match clock.run_with_timeout(timeout, calls.next()).await {
+        let wait_for_silence = async {
+            if !std::mem::take(&mut watches_entry) {
+                return pending().await;
+            }
+            (gateways[0].wait_for_silence(context.shard(), 2 * next_delay, 2 * next_delay)).await
+        };
+        let reply = clock.run_with_timeout(timeout, calls.next());
+        let reply = match select(pin!(reply), pin!(wait_for_silence)).await {
+            Either::Left((reply, _)) => reply,
+            Either::Right(_) => None,
+        };
+        match reply {
             Some(Some((rank, Ok(header)))) => {
                 (gateways[..rank].iter()).for_each(|gateway| gateway.mark_failed());
                 return Some(header);
