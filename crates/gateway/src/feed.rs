@@ -82,7 +82,7 @@ pub struct BlockRecord {
 }
 
 /// The outputs of one shard block.
-#[derive(Clone)]
+#[derive(Clone, Default)]
 pub struct Batch {
     pub outputs: Vec<CompactOutput>,
     /// One for each output. It is empty on a gateway that serves no light wallet.

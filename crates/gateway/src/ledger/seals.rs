@@ -7,6 +7,7 @@ use shardnote_api::ApiError;
 use shardnote_protocol::chain::ChainId;
 use shardnote_protocol::compact::NetworkStatus;
 use shardnote_protocol::encryption::CompactOutput;
+use shardnote_protocol::header::Header;
 use shardnote_protocol::settlement::{BatchHeader, Decision};
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep_until, timeout_at};
@@ -35,6 +36,16 @@ impl Ledger {
     /// Returns the seal at `epoch` once the root has reached it and all of its batches can be read.
     /// The ledger must follow every shard.
     pub async fn wait_for_seal(self: &Arc<Self>, epoch: u64) -> Seal {
+        self.wait_for_partial_seal(epoch, |_, _| true).await
+    }
+
+    /// Like [`Self::wait_for_seal`], but a batch is empty unless `is_needed` for its decision and the
+    /// root block's header.
+    pub async fn wait_for_partial_seal(
+        self: &Arc<Self>,
+        epoch: u64,
+        is_needed: impl Fn(&Decision, &Header) -> bool + Copy + Send + 'static,
+    ) -> Seal {
         self.wait_for_height(ChainId::Root, epoch).await;
         // A block that is only late costs less than a query for its zone's copy.
         let arrival_time = self.get_arrival_time(ChainId::Root, epoch);
@@ -48,7 +59,7 @@ impl Ledger {
                     .is_ok()
             {}
             let (ledger, is_awaiting) = (self.clone(), self.find_awaited_block(epoch).is_some());
-            match spawn_blocking(move || ledger.read_seal(epoch)).await {
+            match spawn_blocking(move || ledger.read_partial_seal(epoch, is_needed)).await {
                 Ok(Ok(seal)) => return seal,
                 Ok(Err(error)) => {
                     failure_count += 1;
@@ -86,9 +97,32 @@ impl Ledger {
 
     /// Returns the seal at `epoch`, unless a block of it is missing. It may block.
     pub fn read_seal(&self, epoch: u64) -> Result<Seal, ApiError> {
+        self.read_partial_seal(epoch, |_, _| true)
+    }
+
+    fn read_partial_seal(
+        &self,
+        epoch: u64,
+        is_needed: impl Fn(&Decision, &Header) -> bool,
+    ) -> Result<Seal, ApiError> {
         let block = self.read_block(ChainId::Root, epoch)?;
-        let headers = Vec::from_iter(block.decisions.iter().map(|decision| decision.batch));
-        let batches = self.collect_batches(&headers, |batch| batch, BatchesQuery)?;
+        let is_needed = |decision: &&Decision| is_needed(decision, &block.proof.header);
+        let headers = Vec::from_iter(
+            block
+                .decisions
+                .iter()
+                .filter(is_needed)
+                .map(|decision| decision.batch),
+        );
+        let mut needed_batches = self
+            .collect_batches(&headers, |batch| batch, BatchesQuery)?
+            .into_iter();
+        let batches = Vec::from_iter(block.decisions.iter().map(|decision| {
+            (is_needed(&decision)
+                .then(|| needed_batches.next())
+                .flatten())
+            .unwrap_or_default()
+        }));
         let leaf_count = require_record(block.proof.header.seal())?.leaf_count;
         Ok(Seal {
             status: require_record(block.status.clone())?,

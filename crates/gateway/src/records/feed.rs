@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use shardnote_pir::operator::records::{SealedBatch, TableBuilder};
+use shardnote_pir::operator::records::{SealedBatch, TableBuilder, is_batch_omitted};
 use shardnote_protocol::chain::{ChainId, ShardId};
 use shardnote_protocol::settlement::Decision;
 use tokio::task::spawn_blocking;
@@ -28,14 +28,16 @@ pub(super) fn create_sealed_batch<'a>(decision: &'a Decision, batch: &'a Batch) 
 }
 
 pub(super) async fn follow_seals(ledger: Arc<Ledger>, state: Arc<RecordState>) -> Task {
+    let epoch_ms = ledger.genesis.timing.epoch_ms;
+    let is_needed = move |decision: &_, header: &_| !is_batch_omitted(decision, header, epoch_ms);
     loop {
-        let mut builder = TableBuilder::new(ledger.genesis.timing.epoch_ms);
+        let mut builder = TableBuilder::new(epoch_ms);
         let tip_height = ledger.get_state(ChainId::Root).height();
         for epoch in tip_height.saturating_sub(REPLAYED_SEAL_COUNT).max(1).. {
             let seal = tokio::select! {
                 biased;
                 () = ledger.wait_for_height(ChainId::Root, epoch + MAX_BACKLOG_BLOCK_COUNT) => break,
-                seal = ledger.wait_for_seal(epoch) => seal,
+                seal = ledger.wait_for_partial_seal(epoch, is_needed) => seal,
             };
             (state.metrics.sealed).observe_age(seal.status.proof.header.context.timestamp_ms);
             let (state, arrival_time) =

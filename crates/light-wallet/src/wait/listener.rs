@@ -332,6 +332,7 @@ impl Listener {
         update: RecordUpdate,
     ) -> Result<Step, AttemptError> {
         let (is_tail_long, has_tail_gap) = (update.is_tail_long, update.has_tail_gap);
+        let omitted_end = update.omitted_end;
         let received_at = self.received_at;
         let has_answers = !update.answers.is_empty() || !update.tail_answers.is_empty();
         if update.answers.iter().any(|answer| answer.is_table_large()) {
@@ -350,6 +351,7 @@ impl Listener {
             (self.fault_count, self.has_expired) = (0, false);
         }
         let tail_position = self.updates.reader().tail_position();
+        let is_tail_long = is_tail_long || tail_position < omitted_end;
         match has_tail_gap {
             true => self.tail_gap_at = Some(received_at),
             false => (self.tail).record_update(&header, is_tail_long, tail_position),

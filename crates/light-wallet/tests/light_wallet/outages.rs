@@ -133,6 +133,29 @@ async fn bytes_of_a_wait_grow_with_neither_the_outage_nor_the_traffic() {
     }
 }
 
+/// Rule RECORD-11. The wait starts only after the root has sealed the payment, 15 or 70 epochs late.
+#[tokio::test(start_paused = true)]
+async fn wait_shows_a_payment_that_the_tables_of_the_backlog_omit() {
+    for (outage_epoch_count, expected_sync_count) in [(15, 0), (70, 1)] {
+        let world = World::start().await;
+        let phone = world.create_wallet().await;
+        world.cut_off_chains(&[ChainId::Root]);
+        let (entry, invoice) = phone.issue_entry(Invoice, None).await.unwrap();
+        world.save_income(HOME_SHARD, &invoice, 50);
+        run_traffic(&world, outage_epoch_count).await;
+        world.cut_off_chains(&[]);
+        run_traffic(&world, 3).await;
+        world.take_calls();
+        assert!(watch_invoice(&phone, &entry, 6).await.is_some());
+        let [stream_count, manifest_count] = count_calls(&world, ["StreamRecords", "GetManifest"]);
+        assert_eq!(
+            (stream_count, manifest_count.min(1)),
+            (1, expected_sync_count)
+        );
+        assert_eq!(phone.pay_member("all", HOME_SHARD, 50 - FEE).await, Settled);
+    }
+}
+
 /// Rule LIGHT-9. A gateway has tail tables for its newest 64 ticks.
 #[tokio::test(start_paused = true)]
 async fn sync_beside_the_stream_reads_the_blocks_before_the_tail_tables() {

@@ -52,8 +52,10 @@ pub struct RecordUpdate {
     /// The entry gateway's claim that the shard has batches that no seal will list soon.
     pub is_tail_long: bool,
     pub answers: Vec<TableAnswer>,
-    /// The entry gateway's claim that no tail table follows for the local leaves before this one. They
-    /// are minted, unless `has_tail_gap`.
+    /// Rule RECORD-11: the tables of the seals may omit the local leaves before this one.
+    pub omitted_end: u64,
+    /// The entry gateway's claim that no tail table follows for the local leaves from `omitted_end` to
+    /// this one. They are minted, unless `has_tail_gap`.
     pub tail_start: u64,
     /// The stream has skipped unminted leaves whose tail tables are gone, so only a sync reads them.
     pub has_tail_gap: bool,

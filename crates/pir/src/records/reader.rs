@@ -89,7 +89,7 @@ impl RecordReader {
         self.next_position
     }
 
-    /// Returns the first leaf of the local tree that is neither minted nor read from a tail table.
+    /// Returns the first leaf of the local tree that may need a tail table.
     pub fn tail_position(&self) -> u64 {
         self.tail_position
     }
@@ -177,7 +177,10 @@ impl RecordReader {
             records.extend(query.open_answer(answer)?);
         }
         let local_count = checkpoint.local_frontier.leaf_count();
-        let mut tail_position = self.tail_position.max(update.tail_start.min(local_count));
+        let mut tail_position = self.tail_position;
+        if tail_position >= update.omitted_end {
+            tail_position = tail_position.max(update.tail_start.min(local_count));
+        }
         for answer in update.tail_answers {
             let header = answer.header;
             if header.end_position > checkpoint.get_frontier(header.tree()).leaf_count() {

@@ -437,6 +437,14 @@ impl SyntheticChains {
         self.stall_ms += duration_ms;
     }
 
+    /// Decides `shard_blocks` in a seal that ends a stall of the root, and accepts only their own shards.
+    pub fn build_late_seal(&mut self, shard_blocks: Vec<HeaderProof>) -> SyntheticSeal {
+        let delay_ms = std::mem::take(&mut self.stall_ms);
+        self.decide_blocks(delay_ms, shard_blocks, |shard| {
+            AcceptMask::NONE.with_shard(shard)
+        })
+    }
+
     /// Saves `batches`, and seals them `delay_ms` after the previous seal.
     pub fn build_seal(
         &mut self,
@@ -447,9 +455,21 @@ impl SyntheticChains {
             .iter()
             .map(|&(shard, batch)| self.build_shard_block(shard, Some(batch)));
         let shard_blocks = Vec::from_iter(shard_blocks);
-        let decisions = Vec::from_iter(shard_blocks.iter().map(|proof| Decision {
-            batch: proof.header.batch_header().expect("the block has a batch"),
-            accept_mask: AcceptMask::ALL,
+        self.decide_blocks(delay_ms, shard_blocks, |_| AcceptMask::ALL)
+    }
+
+    fn decide_blocks(
+        &mut self,
+        delay_ms: u64,
+        shard_blocks: Vec<HeaderProof>,
+        get_mask: fn(ShardId) -> AcceptMask,
+    ) -> SyntheticSeal {
+        let decisions = Vec::from_iter(shard_blocks.iter().map(|proof| {
+            let batch = proof.header.batch_header().expect("the block has a batch");
+            Decision {
+                batch,
+                accept_mask: get_mask(batch.source_shard),
+            }
         }));
         for decision in &decisions {
             (self

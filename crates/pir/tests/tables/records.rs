@@ -293,8 +293,8 @@ fn changed_byte_never_changes_a_record_and_fails_paid_and_unpaid_waits_alike() {
         );
         suppressed_count += usize::from(records.is_empty());
     }
-    // Only the 3 claims about the tail can change without an effect on the record.
-    assert_eq!(suppressed_count, updates[0].len() - proof_size - 10);
+    // Only the 4 claims about the tail can change without an effect on the record.
+    assert_eq!(suppressed_count, updates[0].len() - proof_size - 18);
 }
 
 #[test]

@@ -35,5 +35,5 @@ pub use self::{
     tail::{
         TailAnswerer, TailBatch, TailLeaf, TailLedger, TailPlan, TailSource, TailWait, TailWaits,
     },
-    ticks::{PreparedSeal, SealedBatch, TableBuilder},
+    ticks::{PreparedSeal, SealedBatch, TableBuilder, is_batch_omitted},
 };

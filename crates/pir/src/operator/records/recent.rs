@@ -51,6 +51,8 @@ pub struct RecentLedger {
     first_entry_index: usize,
     /// By epoch.
     statuses: BTreeMap<u64, Vec<ShardStatus>>,
+    /// See [`RecordUpdate::omitted_end`].
+    omitted_ends: BTreeMap<ShardId, u64>,
     shards: BTreeMap<ShardId, RecentShard>,
 }
 
@@ -77,6 +79,7 @@ impl RecentLedger {
             build_times: VecDeque::new(),
             first_entry_index: 0,
             statuses: BTreeMap::new(),
+            omitted_ends: BTreeMap::new(),
             shards: BTreeMap::new(),
         }
     }
@@ -106,6 +109,7 @@ impl RecentLedger {
         }
         self.first_entry_index =
             self.tables.len() - self.count_newest_tables(ENTRY_PERCENTAGE, now);
+        self.omitted_ends.extend(seal.omitted_ends);
         self.statuses.insert(seal.epoch, seal.statuses);
         if self.statuses.len() > MAX_STATUS_SEAL_COUNT {
             self.statuses.pop_first();
@@ -220,9 +224,14 @@ impl RecentLedger {
         let (batch_count, timestamp_ms) =
             status.map_or((0, 0), |status| (status.batch_count, status.timestamp_ms));
         let lag_ms = (proof.header.context.timestamp_ms).saturating_sub(timestamp_ms);
-        // A tail table may end at any unminted leaf, so those are in no larger subtree.
+        // A tail table may end at any unminted or omitted leaf, so those are in no larger subtree.
+        let omitted_end = self.get_omitted_end(shard);
+        let listed_end = match old_counts.local < omitted_end {
+            true => 0,
+            false => batch_count.min(summary.batch_count),
+        };
         let single_start = (summary.batch_count.saturating_sub(MAX_TAIL_LEAF_COUNT))
-            .max(batch_count.min(summary.batch_count))
+            .max(listed_end)
             .max(old_counts.local);
         let single_ranges = (single_start..summary.batch_count).map(|leaf| leaf..leaf + 1);
         let local_ranges = std::iter::once(old_counts.local..single_start).chain(single_ranges);
@@ -234,10 +243,15 @@ impl RecentLedger {
             is_tail_long: summary.batch_count > batch_count
                 && lag_ms >= MAX_MINT_LAG_EPOCH_COUNT * self.epoch_ms,
             answers: Vec::new(),
+            omitted_end,
             tail_start: batch_count,
             has_tail_gap: false,
             tail_answers: Vec::new(),
         })
+    }
+
+    pub(super) fn get_omitted_end(&self, shard: ShardId) -> u64 {
+        self.omitted_ends.get(&shard).copied().unwrap_or(0)
     }
 
     /// Returns the status of `shard` in the seal that its block with `summary` has minted.

@@ -3,14 +3,16 @@
 //! Whether a seal ends its tick depends only on the seals up to it. So all operators build the same
 //! tables, and none waits for a timer.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use rayon::prelude::*;
 use shardnote_protocol::{
+    chain::ShardId,
     encryption::CompactOutput,
     field::FieldElement,
     header::{Header, ShardStatus},
-    settlement::Decision,
+    settlement::{AcceptMask, Decision},
+    spend_context::MAX_MINT_LAG_EPOCH_COUNT,
     tag::LookupKey,
     tree::BatchTree,
 };
@@ -42,17 +44,29 @@ pub struct PreparedSeal {
     pub(super) first_position: u64,
     pub(super) leaf_hashes: Vec<FieldElement>,
     pub(super) statuses: Vec<ShardStatus>,
+    /// For each shard with an omitted batch, the position after the last one in its local tree.
+    pub(super) omitted_ends: BTreeMap<ShardId, u64>,
     /// Those that the seal fills, and the last one of the tick that it ends.
     pub(super) tables: Vec<Arc<RecordTable>>,
 }
 
 /// Builds the tables of consecutive seals.
 pub struct TableBuilder {
+    epoch_ms: u64,
     interval_ms: u64,
     /// The interval of the previous seal, and the outputs of its seals.
     interval: Option<(u64, usize)>,
     /// The leaves of the open table. It is `None` until a seal is known to end a tick.
     leaves: Option<Vec<TableLeaf>>,
+}
+
+/// Rule RECORD-11: tells whether the tables omit the outputs of a batch that the root block with
+/// `header` has decided. Such a batch pays only its own shard, whose waits have tail tables. So the
+/// backlog of an outage costs the other waits no pass and no answer.
+pub fn is_batch_omitted(decision: &Decision, header: &Header, epoch_ms: u64) -> bool {
+    let age_ms = (header.context.timestamp_ms).saturating_sub(decision.batch.timestamp_ms);
+    age_ms > MAX_MINT_LAG_EPOCH_COUNT * epoch_ms
+        && decision.accept_mask == AcceptMask::NONE.with_shard(decision.batch.source_shard)
 }
 
 impl PreparedSeal {
@@ -64,6 +78,7 @@ impl PreparedSeal {
 impl TableBuilder {
     pub fn new(epoch_ms: u64) -> Self {
         Self {
+            epoch_ms,
             interval_ms: (epoch_ms * INTERVAL_EPOCH_PERCENTAGE).div_ceil(100),
             interval: None,
             leaves: None,
@@ -80,8 +95,15 @@ impl TableBuilder {
     ) -> Option<PreparedSeal> {
         let seal = header.seal()?;
         let first_position = seal.leaf_count.checked_sub(batches.len() as u64)?;
-        let new_leaves = (batches.zip(first_position..))
-            .map(|(batch, position)| TableLeaf::new(&batch, header.height, position));
+        let mut omitted_ends = BTreeMap::new();
+        let new_leaves = batches.zip(first_position..).map(|(mut batch, position)| {
+            if is_batch_omitted(batch.decision, header, self.epoch_ms) {
+                let source = &batch.decision.batch;
+                omitted_ends.insert(source.source_shard, source.index + 1);
+                batch.tree = None;
+            }
+            TableLeaf::new(&batch, header.height, position)
+        });
         let new_leaves = Vec::from_iter(new_leaves);
         let index = seal.active_time_ms / self.interval_ms;
         let is_new_interval = self.interval.is_some_and(|(other, _)| other != index);
@@ -95,6 +117,7 @@ impl TableBuilder {
             first_position,
             leaf_hashes: Vec::from_iter(new_leaves.iter().map(|leaf| leaf.hash)),
             statuses: statuses.to_vec(),
+            omitted_ends,
             tables: Vec::new(),
         };
         if header.height == 1 {

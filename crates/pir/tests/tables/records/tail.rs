@@ -193,3 +193,73 @@ fn table_of_the_local_tree_is_refused_as_one_of_the_receipt_tree() {
     );
     wait.accept_update(original).unwrap();
 }
+
+/// Rule RECORD-11. With their outputs, these batches would fill 3 tables.
+#[test]
+fn late_backlog_of_another_shard_costs_a_wait_one_empty_table() {
+    let mut world = World::new(6);
+    let (mut wait, mut cohort) = world.start_wait(vec![[7; 16]]);
+    let batch = world.create_batch(4096);
+    let blocks = (0..13).map(|_| world.chains.build_shard_block(ShardId(0), Some(&batch)));
+    let blocks = Vec::from_iter(blocks);
+    world.chains.stall_root(20 * EPOCH_MS);
+    let seal = world.chains.build_late_seal(blocks);
+    let batches = seal.decisions.iter().map(|decision| (decision, &batch));
+    world.records.append_seal(&seal.header, &[], batches);
+    world.mint_seal();
+    let update = world.take_update(&mut cohort);
+    assert_eq!(update.answers.len(), 1);
+    let table = world.records.ledger.find_table(0).unwrap().unwrap();
+    assert!(
+        table.byte_count() < 4096,
+        "byte_count={}",
+        table.byte_count()
+    );
+    wait.accept_update(update).unwrap();
+    assert_eq!(wait.reader.next_position(), 13);
+}
+
+/// One entry gateway and its peers serve `SHARDNOTE_WAIT_COUNT` waits on one thread, while each of 64
+/// stalled shards saves 625 outputs in a second. It excludes the transport.
+#[test]
+#[ignore = "measurement"]
+fn measure_tail_cost() {
+    let wait_count =
+        std::env::var("SHARDNOTE_WAIT_COUNT").map_or(6000, |text| text.parse().unwrap());
+    let mut world = World::new(7);
+    let requests = Vec::from_iter((0..wait_count).map(|index: usize| {
+        let reader = world.chains.create_reader(ShardId(index as u8 % 64));
+        let (key, peers) = (world.rng.random(), world.operators.select_peers(0));
+        let result = reader.create_request(vec![key], &peers, &mut world.rng);
+        result.unwrap().1
+    }));
+    let mut batch = world.create_batch(62);
+    let mut save_blocks = |world: &mut World| {
+        for shard in (0..64).map(ShardId) {
+            batch.lookup_keys.fill_with(|| Some(world.rng.random()));
+            let proof = world.chains.build_shard_block(shard, Some(&batch));
+            world.records.append_shard_block(proof, Some(batch.clone()));
+        }
+    };
+    save_blocks(&mut world);
+    let mut cohort = world.start_cohort(requests);
+    for second in 0..8 {
+        let (mut duration, mut byte_count) = (Duration::ZERO, 0);
+        for _ in 0..EPOCH_MS / STEP_MS {
+            world.records.time += Duration::from_millis(STEP_MS);
+            world.chains.stall_root(STEP_MS);
+            save_blocks(&mut world);
+            let started_at = std::time::Instant::now();
+            let replies = world.take_replies(&mut cohort, STEP_MS);
+            duration += started_at.elapsed();
+            byte_count += (replies.into_iter())
+                .map(|(_, reply)| encode(&reply.unwrap()).len())
+                .sum::<usize>();
+        }
+        println!(
+            "second={second} core_us_per_wait={} bytes_per_wait={}",
+            duration.as_micros() / wait_count as u128,
+            byte_count / wait_count
+        );
+    }
+}

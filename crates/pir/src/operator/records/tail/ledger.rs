@@ -55,9 +55,9 @@ pub struct TailLedger {
 /// The tables that the waits of one shard need.
 pub struct TailPlan {
     pub(super) shard: ShardId,
-    /// The local leaves before this position are minted.
-    pub(super) tail_start: u64,
-    /// A wait that lacks an unminted leaf before this position needs a sync.
+    /// The local leaves that are minted, and that the tables of the seals list.
+    pub(super) listed_positions: Range<u64>,
+    /// A wait that lacks another leaf before this position needs a sync.
     pub(super) first_position: u64,
     /// Consecutive ranges of the receipt tree, and then of the local tree.
     pub(super) ranges: Vec<TailRange>,
@@ -225,7 +225,7 @@ impl TailLedger {
             .then_some(leaves)
     }
 
-    /// Rule RECORD-9: returns what the waits of each stalled shard need under its checkpoint in `recent`.
+    /// Rule RECORD-9: returns what the waits of each shard need under its checkpoint in `recent`.
     pub fn plan_shards(&mut self, recent: &RecentLedger, now: Duration) -> Vec<TailPlan> {
         let shards = Vec::from_iter(self.shards.keys().copied()).into_iter();
         Vec::from_iter(shards.filter_map(|shard| self.plan_tables(recent, shard, now)))
@@ -254,29 +254,32 @@ impl TailLedger {
         let status = recent.find_minted_status(shard, summary);
         let tail_start = (tail.tail_start).max(status.map_or(0, |status| status.batch_count));
         tail.tail_start = tail_start;
-        let ticks = (tail.ticks.iter()).skip_while(|tick| tick.positions.end <= tail_start);
         let first_position =
             (tail.ticks.front()).map_or(tail.batch_count, |tick| tick.positions.start);
         let is_late = |tick: &Tick| {
             let lag_ms = (proof.header.context.timestamp_ms).saturating_sub(tick.timestamp_ms);
             is_stalled_since(tick.started_at) || Duration::from_millis(lag_ms) >= stall_duration
         };
-        let is_tail_due = ticks.clone().next().is_some_and(is_late);
-        if is_tail_due {
-            let due_ticks = ticks
-                .take_while(|tick| now >= tick.due_at && tick.positions.end <= summary.batch_count);
-            ranges.extend(due_ticks.map(|tick| TailRange {
-                shard: Some(shard),
-                positions: tick.positions.clone(),
-            }));
-        }
+        let is_unminted = |tick: &&Tick| tick.positions.end > tail_start;
+        let is_tail_due = tail.ticks.iter().find(is_unminted).is_some_and(is_late);
+        let omitted_end = recent.get_omitted_end(shard);
+        let due_ticks = (tail.ticks.iter())
+            .take_while(|tick| now >= tick.due_at && tick.positions.end <= summary.batch_count)
+            .filter(|tick| tick.positions.start < omitted_end || is_tail_due && is_unminted(tick));
+        ranges.extend(due_ticks.map(|tick| TailRange {
+            shard: Some(shard),
+            positions: tick.positions.clone(),
+        }));
         // After a restart, the ticks can start after a batch that has been unminted for long.
         let has_gap =
             tail_start < first_position && (is_tail_due || is_stalled_since(tail.minted_at));
-        (has_gap || !ranges.is_empty()).then_some(TailPlan {
+        (has_gap || omitted_end > 0 || !ranges.is_empty()).then_some(TailPlan {
             shard,
-            tail_start,
-            first_position: if has_gap { first_position } else { 0 },
+            listed_positions: omitted_end..tail_start,
+            first_position: match has_gap {
+                true => first_position,
+                false => first_position.min(omitted_end),
+            },
             ranges,
         })
     }

@@ -96,7 +96,9 @@ impl TailWait {
         if state.is_in_round || state.last_reply.is_some() {
             return None;
         }
-        state.local_position = state.local_position.max(plan.tail_start);
+        if plan.listed_positions.contains(&state.local_position) {
+            state.local_position = plan.listed_positions.end;
+        }
         if state.local_position < plan.first_position {
             state.local_position = plan.first_position;
             state.gap_end = Some(plan.first_position);
@@ -199,7 +201,8 @@ impl TailWait {
         let covered_count = state.answers.iter().take_while(is_covered).count();
         update.tail_answers = state.answers.drain(..covered_count).collect();
         if let Some(position) = state.gap_end.take() {
-            (update.tail_start, update.has_tail_gap) = (position, true);
+            (update.omitted_end, update.tail_start) = (0, position);
+            update.has_tail_gap = true;
         }
         match &state.last_reply {
             Some(reply) if covered_count == 0 => reply.clone(),
