@@ -34,10 +34,6 @@ None of the alternatives was built; their figures are derived.
 A wait's peers now learn its shard while that is stalled. Hiding it would make each peer answer the tables of all 64 shards. The entry gateway
 always knew it.
 
-## Measurements
-
-MEASUREMENTS
-
 ## What stands in the way
 
 - The delay is the sum of three timers: the tick of 0.5 epochs, the round of 0.2, and the stream's heartbeat of 0.6. Sending an update for

@@ -8,6 +8,7 @@ use futures::{Stream, StreamExt, stream};
 use shardnote_api::ApiError;
 use shardnote_api::proto::Payload;
 use shardnote_api::server::{Priority, Scheduler};
+use shardnote_health::CacheGauge;
 use shardnote_pir::operator::OperatorIdentity;
 use shardnote_pir::operator::records::{
     TableLeaf, TailAnswerer, TailBatch, TailLeaf, TailSource, TailWaits,
@@ -32,7 +33,8 @@ pub(super) struct TailService {
     ledger: Option<Arc<Ledger>>,
     peers: Arc<CohortPeers>,
     scheduler: Arc<Scheduler>,
-    answerer: TailAnswerer,
+    answerer: Arc<TailAnswerer>,
+    _table_gauge: CacheGauge,
     waits: Mutex<TailWaits>,
     route_seed: u64,
 }
@@ -57,12 +59,14 @@ impl TailService {
         scheduler: Arc<Scheduler>,
         tasks: &mut JoinSet<Task>,
     ) -> Arc<Self> {
+        let answerer = Arc::new(TailAnswerer::default());
         let service = Arc::new(Self {
             state,
             ledger,
             peers,
             scheduler,
-            answerer: TailAnswerer::default(),
+            answerer: answerer.clone(),
+            _table_gauge: CacheGauge::register("tail_tables", move || answerer.byte_count()),
             waits: Mutex::default(),
             route_seed: rand::random(),
         });

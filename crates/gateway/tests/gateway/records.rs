@@ -70,7 +70,9 @@ async fn read_records(
                 let progress = reader.accept_update(&query, *update, |checkpoint| {
                     checkpoint.verify(&operators.network.genesis, SHARD).is_ok()
                 });
-                records.extend(progress.unwrap().records);
+                // After a pause of the test process, a tail table can repeat a record.
+                let new_records = progress.unwrap().records.into_iter();
+                records.extend(new_records.filter(|record| record.tree == TreeKind::Receipt));
             }
         }
         Some(())
@@ -101,13 +103,15 @@ async fn streams_the_certified_record_of_a_key_and_names_a_failed_peer() {
     );
     let commitments = Vec::from_iter(paid.iter().map(|record| record.output.commitment));
     assert_eq!((commitments, unpaid.len()), (vec![output.commitment], 0));
-    for name in [
-        "record_streams_total",
-        "record_queries_total",
-        "stage_updated_seconds_count",
+    // A stream catches up if its tables are built before it starts.
+    for names in [
+        &["record_streams_total"][..],
+        &["record_queries_total", "record_catch_up_queries_total"],
+        &["stage_updated_seconds_count"],
     ] {
-        let count = operators.entry_gateway().get_metric(name).await;
-        assert!(count >= Some(2.0), "{name}={count:?}");
+        let counts = (names.iter()).map(|name| operators.entry_gateway().get_metric(name));
+        let count: f64 = join_all(counts).await.into_iter().flatten().sum();
+        assert!(count >= 2.0, "{names:?}={count}");
     }
 
     // Operator 3 stops, 4 is silent, 5 is not listed, and 0 is the entry gateway itself.

@@ -141,6 +141,7 @@ impl RecordReader {
         is_valid: impl FnOnce(&Checkpoint) -> bool,
     ) -> Result<RecordProgress, QueryError> {
         let mut groups = self.unread_groups.clone();
+        let mut tail_position = self.skip_listed_leaves(&update);
         let mut checkpoint = Checkpoint {
             proof: update.proof,
             local_frontier: self.local_frontier.clone(),
@@ -177,10 +178,6 @@ impl RecordReader {
             records.extend(query.open_answer(answer)?);
         }
         let local_count = checkpoint.local_frontier.leaf_count();
-        let mut tail_position = self.tail_position;
-        if tail_position >= update.omitted_end {
-            tail_position = tail_position.max(update.tail_start.min(local_count));
-        }
         for answer in update.tail_answers {
             let header = answer.header;
             if header.end_position > checkpoint.get_frontier(header.tree()).leaf_count() {
@@ -220,6 +217,16 @@ impl RecordReader {
         })
     }
 
+    /// Rule RECORD-11: returns the tail position after the leaves that `update` leaves to the seals' tables.
+    fn skip_listed_leaves(&self, update: &RecordUpdate) -> u64 {
+        let summary = update.proof.header.shard_summary();
+        let end = (update.tail_start).min(summary.map_or(0, |(_, summary)| summary.batch_count));
+        match (update.omitted_end..end).contains(&self.tail_position) {
+            true => end,
+            false => self.tail_position,
+        }
+    }
+
     /// For a load generator: moves past `update`, so that the next request equals the one after
     /// [`Self::accept_update`], which must not follow. It extends no tree, so the records are
     /// unverified. Without `query`, it opens no answer.
@@ -230,6 +237,7 @@ impl RecordReader {
     ) -> Result<Vec<Record>, QueryError> {
         let header = &update.proof.header;
         let (_, summary) = header.shard_summary().ok_or(QueryError::InvalidReply)?;
+        let mut tail_position = self.skip_listed_leaves(&update);
         let (mut next_position, mut records) = (self.next_position, Vec::new());
         for answer in update.answers {
             if !answer.header.positions().contains(&next_position) {
@@ -240,8 +248,6 @@ impl RecordReader {
                 records.extend(query.open_answer(answer)?);
             }
         }
-        let mut tail_position =
-            (self.tail_position).max(update.tail_start.min(summary.batch_count));
         for answer in update.tail_answers {
             if answer.header.is_local {
                 tail_position = tail_position.max(answer.end_position());

@@ -73,6 +73,11 @@ impl Default for TailAnswerer {
 }
 
 impl TailAnswerer {
+    /// Returns the memory of the cached tables.
+    pub fn byte_count(&self) -> u64 {
+        self.tables.weight()
+    }
+
     /// Returns a peer's answers to `request`, or an error if that is malformed. It may block.
     pub fn answer_request(
         &self,
