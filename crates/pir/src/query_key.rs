@@ -21,11 +21,11 @@ use crate::{
     table::xor_into,
 };
 
-const EXPORTER_CONTEXT: &[u8] = b"shardnote 2 query key";
+pub(crate) const EXPORTER_CONTEXT: &[u8] = b"shardnote 2 query key";
 
 /// The secret that HPKE exports (RFC 9180: base mode, X25519, HKDF-SHA256).
 #[derive(Clone, Default)]
-pub(crate) struct QueryKey(Zeroizing<[u8; 32]>);
+pub(crate) struct QueryKey(pub Zeroizing<[u8; 32]>);
 
 /// Separates the streams of one key.
 #[derive(BorshSerialize)]
@@ -68,24 +68,6 @@ impl QueryKey {
             encapsulated_key: encapsulated_key.to_bytes().into(),
         };
         Some((key, sealed_key))
-    }
-
-    /// Opens `sealed_key` with the operator's `secret_key`. Returns `None` if it has small order.
-    #[cfg(feature = "operator")]
-    pub fn open(
-        network_id: &NetworkId,
-        secret_key: &[u8; 32],
-        sealed_key: &SealedKey,
-    ) -> Option<Self> {
-        let context = hpke::setup_receiver::<ExportOnlyAead, HkdfSha256, X25519HkdfSha256>(
-            &hpke::OpModeR::Base,
-            &Deserializable::from_bytes(secret_key).ok()?,
-            &Deserializable::from_bytes(&sealed_key.encapsulated_key).ok()?,
-            &network_id.0,
-        );
-        let mut key = Self::default();
-        context.ok()?.export(EXPORTER_CONTEXT, &mut *key.0).ok()?;
-        Some(key)
     }
 
     /// Every stream depends on `manifest_digest`. Otherwise an entry gateway could replay a query

@@ -9,6 +9,7 @@ mod cache;
 mod catalog;
 mod files;
 mod kernel;
+mod key_receiver;
 mod load_budget;
 mod manifests;
 mod note_table;

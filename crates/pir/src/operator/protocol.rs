@@ -8,6 +8,7 @@ use shardnote_protocol::{
 use super::{
     Result, TableError,
     answer::{Job, Share},
+    key_receiver::KeyReceiver,
     tables::Tables,
 };
 use crate::{
@@ -25,24 +26,20 @@ pub type PeerAnswers = Vec<Option<Vec<u8>>>;
 
 /// An operator's key on one network.
 pub struct OperatorIdentity {
-    network_id: NetworkId,
-    key: OperatorKey,
-    public_key: PublicKeyBytes,
+    receiver: KeyReceiver,
 }
 
 impl OperatorIdentity {
     /// `key` is that of the operator's key file.
     pub fn new(network_id: NetworkId, key: OperatorKey) -> Self {
         Self {
-            network_id,
-            public_key: key.encryption_key().0,
-            key,
+            receiver: KeyReceiver::new(&network_id, &key),
         }
     }
 
     /// Returns the operator's `encryption_key` in the network file.
     pub fn public_key(&self) -> PublicKeyBytes {
-        self.public_key
+        self.receiver.public_key()
     }
 
     /// Returns the job that answers a [`PeerTask::Answer`].
@@ -68,8 +65,8 @@ impl OperatorIdentity {
     }
 
     pub(super) fn open_key(&self, key: &SealedKey) -> Result<QueryKey> {
-        (key.operator_key == self.public_key)
-            .then(|| QueryKey::open(&self.network_id, self.key.decryption_key(), key))
+        (key.operator_key == self.public_key())
+            .then(|| self.receiver.open_key(&key.encapsulated_key))
             .flatten()
             .ok_or_else(|| {
                 TableError::InvalidRequest(
