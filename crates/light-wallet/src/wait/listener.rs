@@ -7,7 +7,7 @@ use std::{sync::Arc, time::Duration};
 
 use futures::future::join;
 use shardnote_pir::{RecordUpdate, list_tag_days};
-use shardnote_protocol::{header::Header, request::get_tag_period, tag::LookupKey};
+use shardnote_protocol::{request::get_tag_period, tag::LookupKey};
 use shardnote_wallet_core::{
     context::Context,
     error::{GatewayFault, Result},
@@ -16,6 +16,7 @@ use shardnote_wallet_core::{
 };
 
 use super::{
+    lag::LagMonitor,
     pacing::StreamPacer,
     slots::WaitTarget,
     stream::{Event, RecordStream},
@@ -30,13 +31,6 @@ use crate::{
     },
 };
 
-/// A stream is late once its newest block is this much older than its most timely one was.
-pub(super) const MAX_DELAY_EPOCH_COUNT: u32 = 2;
-/// For this many epochs after it has left an entry gateway that withheld a table, a wallet gives the
-/// next one [`LAG_TIMEOUT_FACTOR`] times as long. A late peer that nobody can replace delays them all.
-/// So does a root's backlog, so an entry gateway that keeps delivering large tables gets as long.
-pub(super) const LAG_MEMORY_EPOCH_COUNT: u32 = 30;
-pub(super) const LAG_TIMEOUT_FACTOR: u32 = 3;
 /// The stream of one request is replaced after this many epochs, before operators end it.
 const REQUEST_STREAM_EPOCH_COUNT: u32 = 32;
 /// The stream of a whole wallet is replaced this often, which moves its slots past what was paid.
@@ -68,21 +62,11 @@ pub(super) struct Listener {
     fault_count: usize,
     /// Whether an entry gateway has lacked the next table since the last answer.
     has_expired: bool,
-    /// The timestamp of the newest block, and the least monotonic time minus timestamp of any.
-    timestamp_ms: u64,
-    min_delay_ms: i128,
+    lag: LagMonitor,
     /// When the last reply or fault arrived.
     received_at: Duration,
     /// No request starts earlier.
     resume_at: Duration,
-    /// The height of a fence that the reader has not reached, and since when.
-    unreached_fence: Option<(u64, Duration)>,
-    /// A minted leaf count that the reader has not reached, and the root's active time at it.
-    unread_mint: Option<(u64, u64)>,
-    /// When an entry gateway has last withheld a table.
-    withheld_at: Option<Duration>,
-    /// When an update has last had an answer from a large table.
-    large_answer_at: Option<Duration>,
     tail: TailProgress,
     /// When an update has skipped unminted blocks, until the caller takes it.
     pub tail_gap_at: Option<Duration>,
@@ -104,11 +88,7 @@ impl Listener {
     pub fn new(pool: &OperatorPool, target: WaitTarget, cursor: Cursor) -> Self {
         Self {
             target,
-            timestamp_ms: cursor.timestamp_ms(),
-            min_delay_ms: compute_delay_ms(
-                pool.context.clock.monotonic_time(),
-                cursor.timestamp_ms(),
-            ),
+            lag: LagMonitor::new(&pool.context, cursor.timestamp_ms()),
             tail: TailProgress::new(cursor.height()),
             updates: UpdateChain::new(&pool.context, cursor),
             stream: None,
@@ -117,17 +97,14 @@ impl Listener {
             has_expired: false,
             received_at: Duration::ZERO,
             resume_at: Duration::ZERO,
-            unreached_fence: None,
-            unread_mint: None,
-            withheld_at: None,
-            large_answer_at: None,
             tail_gap_at: None,
         }
     }
 
     /// Ends the stream. The next one continues without a gap.
     pub fn close_stream(&mut self) {
-        (self.stream, self.unreached_fence) = (None, None);
+        self.stream = None;
+        self.lag.reset_fence_timer();
     }
 
     /// Unlike the end of [`Self::receive_event`], this time depends on no payment.
@@ -137,9 +114,7 @@ impl Listener {
 
     /// Tells whether the stream or the home shard has fallen behind.
     pub fn is_late(&self, context: &Context) -> bool {
-        let max_delay = context.get_epoch_duration(MAX_DELAY_EPOCH_COUNT);
-        compute_delay_ms(context.clock.monotonic_time(), self.timestamp_ms) - self.min_delay_ms
-            > max_delay.as_millis() as i128
+        self.lag.is_late(context)
     }
 
     /// Handles one reply or one fault. Fails only if no group of operators starts a stream.
@@ -198,7 +173,7 @@ impl Listener {
             Err(fault) => Err(fault.into()),
         };
         let result = result.and_then(|step| {
-            self.check_fence(pool, received_at)?;
+            (self.lag).check_fence(pool, self.updates.reader().height(), received_at)?;
             Ok(step)
         });
         match result {
@@ -224,7 +199,7 @@ impl Listener {
                     stream.group.entry.mark_failed();
                     self.fault_count = 0;
                 }
-                (self.unreached_fence, self.unread_mint) = (None, None);
+                self.lag.reset_timers();
                 Ok(Step::Failed)
             }
         }
@@ -335,17 +310,13 @@ impl Listener {
         let omitted_end = update.omitted_end;
         let received_at = self.received_at;
         let has_answers = !update.answers.is_empty() || !update.tail_answers.is_empty();
-        if update.answers.iter().any(|answer| answer.is_table_large()) {
-            self.large_answer_at = Some(received_at);
-        }
+        self.lag.record_answers(&update, received_at);
         let header = update.proof.header.clone();
         let is_verified = (self.updates)
             .store_update(pool, stream, &slots.tags, update)
             .await?;
-        self.timestamp_ms = header.context.timestamp_ms;
-        self.min_delay_ms =
-            (self.min_delay_ms).min(compute_delay_ms(received_at, self.timestamp_ms));
-        let is_withholding = self.is_table_withheld(pool, &header);
+        let next_position = self.updates.reader().next_position();
+        let lag_result = (self.lag).check_tables(pool, &header, next_position, received_at);
         self.pause_until_tick(pool, received_at);
         if has_answers {
             (self.fault_count, self.has_expired) = (0, false);
@@ -356,70 +327,16 @@ impl Listener {
             true => self.tail_gap_at = Some(received_at),
             false => (self.tail).record_update(&header, is_tail_long, tail_position),
         }
-        match is_withholding {
-            true => Err(GatewayFault::Behind {
-                height: header.height,
-            }
-            .into()),
-            false => Ok(Step::Stored {
-                height: (self.updates.checked_height()).min(self.tail.read_height()),
-                is_applied: is_verified || has_tail_gap,
-            }),
-        }
+        lag_result?;
+        Ok(Step::Stored {
+            height: (self.updates.checked_height()).min(self.tail.read_height()),
+            is_applied: is_verified || has_tail_gap,
+        })
     }
 
     fn pause_until_tick(&mut self, pool: &OperatorPool, reply_time: Duration) {
         let tick = pool.context.get_epoch_duration(1) / DECODING_TICKS_PER_EPOCH;
         self.resume_at = round_up_to_tick(reply_time, pool.context.clock.monotonic_time(), tick);
-    }
-
-    /// Rule RECORD-5: tells whether the entry gateway sends checkpoints, but not their tables. A tick
-    /// ends with the first seal that is an epoch newer than its start, if not earlier.
-    fn is_table_withheld(&mut self, pool: &OperatorPool, header: &Header) -> bool {
-        let next_position = self.updates.reader().next_position();
-        let minted_count =
-            (header.shard_summary()).map_or(0, |(_, summary)| summary.minted_seal.leaf_count);
-        let newest = (minted_count, header.active_time_ms().unwrap_or(0));
-        self.unread_mint = [self.unread_mint, Some(newest)]
-            .into_iter()
-            .flatten()
-            .find(|&(leaf_count, _)| leaf_count > next_position);
-        let memory = pool.context.get_epoch_duration(LAG_MEMORY_EPOCH_COUNT);
-        let is_recent =
-            |time: Option<Duration>, age| time.is_some_and(|time| self.received_at < time + age);
-        let has_long_timeout =
-            is_recent(self.withheld_at, memory) || is_recent(self.large_answer_at, pool.timeout());
-        let timeout = pool.timeout()
-            * if has_long_timeout {
-                LAG_TIMEOUT_FACTOR
-            } else {
-                1
-            };
-        let is_withheld = (self.unread_mint).is_some_and(|(_, unread_ms)| {
-            Duration::from_millis(newest.1.saturating_sub(unread_ms)) > timeout
-        });
-        if is_withheld {
-            self.withheld_at = Some(self.received_at);
-        }
-        is_withheld
-    }
-
-    /// Rule RECORD-5: fails if the stream has stayed behind a fence.
-    fn check_fence(&mut self, pool: &OperatorPool, now: Duration) -> Result<(), GatewayFault> {
-        let (height, newest) = (
-            self.updates.reader().height(),
-            (pool.context.fences().final_height(), now),
-        );
-        self.unreached_fence = [self.unreached_fence, Some(newest)]
-            .into_iter()
-            .flatten()
-            .find(|&(fence_height, _)| fence_height > height);
-        match self.unreached_fence {
-            Some((_, since)) if now >= since + pool.timeout() => {
-                Err(GatewayFault::Behind { height })
-            }
-            _ => Ok(()),
-        }
     }
 }
 
@@ -437,9 +354,4 @@ async fn update_statuses(pool: &OperatorPool, entry: &Gateway) -> Result<()> {
         }
         _ => Ok(()),
     }
-}
-
-/// Returns the age of a block, plus the unknown offset of the monotonic time `now`.
-pub(super) fn compute_delay_ms(now: Duration, timestamp_ms: u64) -> i128 {
-    now.as_millis() as i128 - i128::from(timestamp_ms)
 }

@@ -3,6 +3,7 @@
 //! Records only show payments early. They never read a head and never move the position of the next
 //! sync, which finds whatever they have missed.
 
+mod lag;
 mod listener;
 mod pacing;
 mod slots;

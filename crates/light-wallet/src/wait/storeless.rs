@@ -13,9 +13,7 @@ use shardnote_wallet_core::{
 
 use super::{
     WaitOrigins,
-    listener::{
-        LAG_MEMORY_EPOCH_COUNT, LAG_TIMEOUT_FACTOR, MAX_DELAY_EPOCH_COUNT, compute_delay_ms,
-    },
+    lag::LagMonitor,
     pacing::StreamPacer,
     stream::{Event, RecordStream},
 };
@@ -41,34 +39,20 @@ struct StorelessListener<'a, F> {
     has_synced: bool,
     /// Whether an update has skipped unminted blocks since the last sync.
     has_tail_gap: bool,
-    /// The least monotonic time minus timestamp of any block.
-    min_delay_ms: i128,
+    lag: LagMonitor,
     fault_count: usize,
     has_expired: bool,
-    withheld_at: Option<Duration>,
-    large_answer_at: Option<Duration>,
 }
 
-/// What the next request and the timers need of the newest checkpoint.
+/// What the next request needs of the newest checkpoint.
 struct Position {
     reader: RecordReader,
-    timestamp_ms: u64,
     ledger_time_ms: u64,
-}
-
-/// What one stream has not reached yet.
-#[derive(Default)]
-struct Backlog {
-    /// The height of a fence, and since when.
-    fence: Option<(u64, Duration)>,
-    /// A minted leaf count, and the root's active time at it.
-    mint: Option<(u64, u64)>,
 }
 
 impl Position {
     fn new(context: &Context, cursor: Cursor) -> Self {
         Self {
-            timestamp_ms: cursor.timestamp_ms(),
             ledger_time_ms: cursor.ledger_time_ms(),
             reader: RecordReader::new(
                 context.shard(),
@@ -90,21 +74,19 @@ impl StorelessWallet {
         on_paid: impl FnMut(),
     ) -> Result<u64> {
         let context = &self.pool().context;
-        let (clock, position) = (&context.clock, Position::new(context, invoice.cursor));
+        let clock = &context.clock;
         let mut listener = StorelessListener {
             wallet: self,
             key: invoice.key,
             on_paid,
             received: 0,
-            min_delay_ms: compute_delay_ms(clock.monotonic_time(), position.timestamp_ms),
-            position,
+            lag: LagMonitor::new(context, invoice.cursor.timestamp_ms()),
+            position: Position::new(context, invoice.cursor),
             pacer: StreamPacer::new(context),
             has_synced: false,
             has_tail_gap: false,
             fault_count: 0,
             has_expired: false,
-            withheld_at: None,
-            large_answer_at: None,
         };
         let interval = context.get_epoch_duration(FENCE_INTERVAL_EPOCH_COUNT);
         let (fences, mut last_result) = (FenceSchedule::new(context.clone(), interval), Ok(()));
@@ -149,10 +131,7 @@ impl<'a, F: FnMut()> StorelessListener<'a, F> {
     /// Rule FENCE-5: until its first sync, a wait fetches fences only while its stream is late.
     fn schedule_fences(&self) {
         let context = &self.pool().context;
-        let max_delay = context.get_epoch_duration(MAX_DELAY_EPOCH_COUNT);
-        let delay_ms = compute_delay_ms(context.clock.monotonic_time(), self.position.timestamp_ms);
-        let is_late = delay_ms - self.min_delay_ms > max_delay.as_millis() as i128;
-        context.fences().set_suspended(!self.has_synced && !is_late);
+        (context.fences()).set_suspended(!self.has_synced && !self.lag.is_late(context));
     }
 
     async fn open_stream(&self) -> Result<RecordStream> {
@@ -181,7 +160,8 @@ impl<'a, F: FnMut()> StorelessListener<'a, F> {
     async fn read_stream(&mut self, mut stream: RecordStream) -> Result<()> {
         let (pool, context) = (self.pool(), &self.pool().context);
         let tick = context.get_epoch_duration(1) / DECODING_TICKS_PER_EPOCH;
-        let (mut backlog, mut pause) = (Backlog::default(), Duration::ZERO);
+        let mut pause = Duration::ZERO;
+        self.lag.reset_timers();
         let fault = loop {
             self.schedule_fences();
             let event = stream.receive_event(pause + pool.timeout() / 2).await;
@@ -189,18 +169,23 @@ impl<'a, F: FnMut()> StorelessListener<'a, F> {
             pause = tick * u32::from(matches!(event, Ok(Event::Update(_))));
             let result = match event {
                 Ok(Event::Heartbeat) => Ok(()),
-                Ok(Event::Update(update)) => self.skim_update(&stream, *update, &mut backlog),
+                Ok(Event::Update(update)) => self.skim_update(&stream, *update),
                 Ok(Event::Expired) if self.has_expired => {
                     drop(stream);
                     return Box::pin(self.restart_reader()).await;
                 }
                 Ok(Event::Expired) => {
                     self.has_expired = true;
-                    Err(self.build_behind_fault())
+                    let height = self.position.reader.height();
+                    Err(GatewayFault::Behind { height })
                 }
                 Err(fault) => Err(fault),
             };
-            if let Err(fault) = result.and_then(|()| self.check_fence(&mut backlog)) {
+            let (height, now) = (
+                self.position.reader.height(),
+                context.clock.monotonic_time(),
+            );
+            if let Err(fault) = result.and_then(|()| self.lag.check_fence(pool, height, now)) {
                 break fault;
             }
             // A light wallet keeps reading its stream during this sync. Here the replies queue up.
@@ -222,73 +207,22 @@ impl<'a, F: FnMut()> StorelessListener<'a, F> {
         &mut self,
         stream: &RecordStream,
         update: RecordUpdate,
-        backlog: &mut Backlog,
     ) -> Result<(), GatewayFault> {
         let (pool, context) = (self.pool(), &self.pool().context);
-        let (header, now) = (&update.proof.header, context.clock.monotonic_time());
-        let (timestamp_ms, ledger_time_ms) = (header.context.timestamp_ms, header.ledger_time_ms());
-        let active_time_ms = header.active_time_ms().unwrap_or(0);
-        if update.answers.iter().any(|answer| answer.is_table_large()) {
-            self.large_answer_at = Some(now);
-        }
+        let (header, now) = (update.proof.header.clone(), context.clock.monotonic_time());
+        self.lag.record_answers(&update, now);
         self.has_tail_gap |= update.has_tail_gap;
         if !update.answers.is_empty() || !update.tail_answers.is_empty() {
             (self.fault_count, self.has_expired) = (0, false);
         }
         let query = (self.received == 0).then_some(&stream.query);
-        let position = &mut self.position;
-        let records = (position.reader.skim_update(query, update))
+        let records = (self.position.reader.skim_update(query, update))
             .map_err(|error| stream.group.attribute_error(error))?;
-        position.timestamp_ms = timestamp_ms;
-        position.ledger_time_ms = ledger_time_ms.unwrap_or(timestamp_ms);
-        self.min_delay_ms = self.min_delay_ms.min(compute_delay_ms(now, timestamp_ms));
-        self.record_value(
-            records
-                .iter()
-                .map(|record| open_record(context, record))
-                .sum(),
-        );
-
-        // Rule RECORD-5: the entry gateway may send checkpoints, but not their tables.
-        let next_position = self.position.reader.next_position();
-        backlog.mint = [
-            backlog.mint,
-            Some((self.position.reader.counts().receipt, active_time_ms)),
-        ]
-        .into_iter()
-        .flatten()
-        .find(|&(leaf_count, _)| leaf_count > next_position);
-        let memory = context.get_epoch_duration(LAG_MEMORY_EPOCH_COUNT);
-        let is_recent = |time: Option<Duration>, age| time.is_some_and(|time| now < time + age);
-        let timeout = match is_recent(self.withheld_at, memory)
-            || is_recent(self.large_answer_at, pool.timeout())
-        {
-            true => pool.timeout() * LAG_TIMEOUT_FACTOR,
-            false => pool.timeout(),
-        };
-        match backlog.mint {
-            Some((_, since_ms))
-                if Duration::from_millis(active_time_ms.saturating_sub(since_ms)) > timeout =>
-            {
-                self.withheld_at = Some(now);
-                Err(self.build_behind_fault())
-            }
-            _ => Ok(()),
-        }
-    }
-
-    /// Rule RECORD-5: fails if the stream has stayed behind a fence.
-    fn check_fence(&self, backlog: &mut Backlog) -> Result<(), GatewayFault> {
-        let (pool, context) = (self.pool(), &self.pool().context);
-        let now = context.clock.monotonic_time();
-        backlog.fence = [backlog.fence, Some((context.fences().final_height(), now))]
-            .into_iter()
-            .flatten()
-            .find(|&(height, _)| height > self.position.reader.height());
-        match backlog.fence {
-            Some((_, since)) if now >= since + pool.timeout() => Err(self.build_behind_fault()),
-            _ => Ok(()),
-        }
+        self.position.ledger_time_ms =
+            (header.ledger_time_ms()).unwrap_or(header.context.timestamp_ms);
+        let values = records.iter().map(|record| open_record(context, record));
+        self.record_value(values.sum());
+        (self.lag).check_tables(pool, &header, self.position.reader.next_position(), now)
     }
 
     /// Continues at a new checkpoint, after a complete sync if either tree has an unread leaf.
@@ -326,11 +260,6 @@ impl<'a, F: FnMut()> StorelessListener<'a, F> {
             self.received = value;
             (self.on_paid)();
         }
-    }
-
-    fn build_behind_fault(&self) -> GatewayFault {
-        let height = self.position.reader.height();
-        GatewayFault::Behind { height }
     }
 }
 
