@@ -69,8 +69,8 @@ impl InvoiceModel {
             violations.add(
                 Property::WalletView,
                 format!(
-                    "the payee of an invoice {finding} at started_ms={}",
-                    view.started_ms
+                    "the payee of an invoice {finding} at started_ms={}, with received={} and settled_total={total}",
+                    view.started_ms, view.received
                 ),
             );
         }

@@ -221,7 +221,8 @@ impl<'a, F: FnMut()> StorelessListener<'a, F> {
         self.position.ledger_time_ms =
             (header.ledger_time_ms()).unwrap_or(header.context.timestamp_ms);
         let values = records.iter().map(|record| open_record(context, record));
-        self.record_value(values.sum());
+        // The invoice has one payment, which both a tail table and the table of its seal can hold.
+        self.record_value(values.max().unwrap_or(0));
         (self.lag).check_tables(pool, &header, self.position.reader.next_position(), now)
     }
 

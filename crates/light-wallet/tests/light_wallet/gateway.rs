@@ -89,6 +89,8 @@ pub enum Fault {
     CorruptRecords,
     /// Its streams of records have invalid certificates.
     FalseCertificates,
+    /// Each answer is also a tail answer of its update, as when a tick ends just after its tail table.
+    RepeatAnswers,
 }
 
 pub struct MemoryGateway {
@@ -200,6 +202,9 @@ impl MemoryGateway {
                             .filter(|_| fault == Fault::CorruptRecords)
                         {
                             answer.bytes[40] ^= 1;
+                        }
+                        if fault == Fault::RepeatAnswers {
+                            update.tail_answers.extend(update.answers.clone());
                         }
                         if fault == Fault::FalseCertificates {
                             update.proof.certificate.signatures[0].1.0[0] ^= 1;

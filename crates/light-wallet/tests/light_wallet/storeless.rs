@@ -154,6 +154,15 @@ async fn payee_shows_only_same_shard_payments_while_the_root_is_down() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn payment_in_two_answers_of_one_update_counts_once() {
+    let failure = Failure::Operator(0, Fault::RepeatAnswers);
+    for is_storeless in [false, true] {
+        let (received, _) = run_payee(is_storeless, failure, REMOTE_SHARD).await;
+        assert_eq!(received, VALUE, "is_storeless={is_storeless}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn payer_makes_the_calls_of_a_light_wallet() {
     for (failure, destination) in [
         (Failure::None, HOME_SHARD),
