@@ -85,6 +85,7 @@ Write one file for each design decision, and list it here. Each new bug gets its
 - [Certified records at a constant rate](certified-records.md)
 - [The collapse of record streams](record-overload.md)
 - [Tail tables: waits while a shard is not minted](tail-tables.md)
+- [Syncs while a shard is not minted](syncs-without-a-mint.md)
 - [Verifying a wait's checkpoints only when they are needed](deferred-checkpoints.md)
 - [Asking a second operator after one epoch](hedged-calls.md)
 - [Payers' names after a restore](payer-names.md)
