@@ -5,6 +5,6 @@ waited 1.5 epochs for the rest of the outage.
 
 **Cause.** The timeout ran from the request, although the tables showed that nothing was arriving.
 
-**Fix.** The timeout is one interval between windows, and runs from the tables' last growth. The newest seal then ends the window, so wallets still share one.
+**Fix.** The timeout is one epoch, and runs from the tables' last growth. The newest seal then ends the window, so wallets still share one.
 
 **Test.** `a_manifest_waits_for_an_offered_window_only_while_the_tables_grow`.

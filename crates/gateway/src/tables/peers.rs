@@ -1,6 +1,7 @@
 //! Forwards query keys to the other operators of the network file, and to no other address.
 
 use std::collections::BTreeMap;
+use std::pin::pin;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -8,7 +9,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::join_all;
 use shardnote_api::{ApiError, ClientOptions, GatewayClient};
-use shardnote_pir::messages::{PeerRequest, PublicKeyBytes};
+use shardnote_pir::messages::{PeerRequest, PeerTask, PublicKeyBytes};
 use shardnote_pir::operator::PeerAnswers;
 use shardnote_protocol::network::Network;
 use shardnote_protocol::operator::{OperatorKey, QUERY_OPERATOR_COUNT};
@@ -27,12 +28,19 @@ const PROBE_TIMEOUT_EPOCHS: u32 = 2;
 const SILENT_TIMEOUT_DIVISOR: u32 = 4;
 /// A peer's timeout grows by this many times the duration of the entry gateway's own part.
 const PEER_SLOWDOWN_FACTOR: u32 = 3;
-/// An operator counts as overloaded for this many epochs after a refusal.
-const OVERLOAD_EPOCHS: u32 = 2;
+/// An operator counts as unavailable for this many epochs after a call or a probe has failed.
+const UNAVAILABLE_EPOCHS: u32 = 2;
+/// The time of a peer that responds to probes, in epochs. Both are less than a wallet's timeouts.
+const MANIFEST_TIMEOUT_EPOCHS: u32 = 4;
+const QUERY_TIMEOUT_EPOCHS: u32 = 12;
+/// A peer is *late* if its manifest takes this many epochs longer than the entry gateway's own.
+const LATE_MANIFEST_EPOCHS: u32 = 1;
+/// It then stays late for this many epochs, or until it attests a manifest in time.
+const LATE_EPOCHS: u32 = 8;
 
-/// When an operator has last refused a call.
+/// When something has last happened.
 #[derive(Default)]
-struct LastRefusal(Mutex<Option<Instant>>);
+struct LastEvent(Mutex<Option<Instant>>);
 
 /// Why a peer has not answered.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -45,21 +53,29 @@ enum PeerError {
 struct Peer {
     /// Each with whether it is silent.
     gateways: Vec<(GatewayClient, watch::Receiver<bool>)>,
+    /// When a probe has last had a reply, or else the start.
+    last_reply: Arc<LastEvent>,
     /// The gateway that is tried first.
     preferred_index: AtomicUsize,
-    last_refusal: LastRefusal,
+    /// That of a call.
+    last_failure: LastEvent,
+    last_late_manifest: LastEvent,
 }
 
 pub struct Peers {
     peers: BTreeMap<PublicKeyBytes, Peer>,
-    own_last_refusal: LastRefusal,
+    own_last_refusal: LastEvent,
     epoch: Duration,
     metrics: Arc<WorkloadMetrics>,
 }
 
-impl LastRefusal {
-    fn record_refusal(&self) {
+impl LastEvent {
+    fn record_event(&self) {
         *self.0.lock().expect("no holder panics") = Some(Instant::now());
+    }
+
+    fn clear(&self) {
+        *self.0.lock().expect("no holder panics") = None;
     }
 
     fn is_within(&self, duration: Duration) -> bool {
@@ -83,21 +99,30 @@ impl Peers {
                 continue;
             }
             let gateways = OperatorGateways::new(network, operator, Some(own_key), client_options);
+            let last_reply = Arc::<LastEvent>::default();
+            last_reply.record_event();
             let gateways = gateways.clients.into_iter().map(|client| {
                 let (sender, is_silent) = watch::channel(false);
-                tasks.spawn(probe_gateway(client.clone(), sender, epoch));
+                tasks.spawn(probe_gateway(
+                    client.clone(),
+                    sender,
+                    last_reply.clone(),
+                    epoch,
+                ));
                 (client, is_silent)
             });
             let peer = Peer {
                 gateways: gateways.collect(),
                 preferred_index: AtomicUsize::new(0),
-                last_refusal: LastRefusal::default(),
+                last_reply,
+                last_failure: LastEvent::default(),
+                last_late_manifest: LastEvent::default(),
             };
             peers.insert(operator.encryption_key.0, peer);
         }
         Self {
             peers,
-            own_last_refusal: LastRefusal::default(),
+            own_last_refusal: LastEvent::default(),
             epoch,
             metrics: metrics.clone(),
         }
@@ -105,29 +130,33 @@ impl Peers {
 
     /// Records that this process has refused a call for its load.
     pub fn record_own_refusal(&self) {
-        self.own_last_refusal.record_refusal();
+        self.own_last_refusal.record_event();
     }
 
-    /// Tells whether enough operators for a query are neither overloaded nor silent.
+    fn is_late(&self, peer: &Peer) -> bool {
+        (peer.last_late_manifest).is_within(self.epoch * LATE_EPOCHS)
+    }
+
+    /// Tells whether enough operators for a query are reachable, and neither overloaded nor late.
     fn has_available_group(&self) -> bool {
-        let duration = self.epoch * OVERLOAD_EPOCHS;
+        let duration = self.epoch * UNAVAILABLE_EPOCHS;
         let is_available = |peer: &&Peer| {
-            !peer.last_refusal.is_within(duration)
-                && (peer.gateways.iter()).any(|(_, is_silent)| !*is_silent.borrow())
+            peer.last_reply.is_within(duration)
+                && !peer.last_failure.is_within(duration)
+                && !self.is_late(peer)
         };
         let own_count = usize::from(!self.own_last_refusal.is_within(duration));
         own_count + self.peers.values().filter(is_available).count() >= QUERY_OPERATOR_COUNT
     }
 
     /// Sends `requests` while `own_part` runs. If that fails, it cancels them. After it, a peer that
-    /// is not silent has at least `timeout_epoch_count` epochs, because a retry repeats all 4 passes.
+    /// is not silent has several epochs, because a retry repeats all 4 passes.
     ///
-    /// An overloaded peer counts as failed only if the wallet can replace it. Otherwise the call fails as
-    /// overloaded, and the wallet backs off.
+    /// An overloaded or late peer counts as failed only if the wallet can replace it. Otherwise the call
+    /// waits for a late one, and fails as overloaded for an overloaded one, so that the wallet backs off.
     pub async fn forward_during<T>(
         &self,
         requests: &[PeerRequest],
-        timeout_epoch_count: u32,
         own_part: impl Future<Output = Result<T, ApiError>>,
     ) -> Result<(T, PeerAnswers), ApiError> {
         let (duration_sender, own_duration) = oneshot::channel();
@@ -138,14 +167,28 @@ impl Peers {
             duration_sender.send(start_time.elapsed()).ok();
             Ok::<_, ApiError>(value)
         };
-        let expiry = async {
-            let own_duration: Duration = own_duration.await.unwrap_or_default();
-            sleep(self.epoch * timeout_epoch_count + own_duration * PEER_SLOWDOWN_FACTOR).await;
-        };
-        let expiry = expiry.shared();
-        let calls = requests
-            .iter()
-            .map(|request| self.call_peer(request, expiry.clone()));
+        let own_duration = own_duration
+            .map(Result::<Duration, _>::unwrap_or_default)
+            .shared();
+        let calls = requests.iter().map(async |request| {
+            let peer = (self.peers.get(&request.key.operator_key)).ok_or(PeerError::Other)?;
+            let expire_after = async |epoch_count| {
+                sleep(self.epoch * epoch_count + own_duration.clone().await * PEER_SLOWDOWN_FACTOR)
+                    .await
+            };
+            let PeerTask::Attest(id) = request.task else {
+                return (self.call_peer(peer, request, expire_after(QUERY_TIMEOUT_EPOCHS))).await;
+            };
+            let call = self.call_peer(peer, request, expire_after(MANIFEST_TIMEOUT_EPOCHS));
+            let lateness = async {
+                own_duration
+                    .clone()
+                    .then(|_| sleep(self.epoch * LATE_MANIFEST_EPOCHS))
+                    .await
+            };
+            self.await_manifest(peer, id.window_end > 0, call, lateness)
+                .await
+        });
         let (value, results) = tokio::try_join!(run_own_part, join_all(calls).map(Ok))?;
         let errors = Vec::from_iter(results.iter().filter_map(|result| result.as_ref().err()));
         if !errors.is_empty()
@@ -161,17 +204,44 @@ impl Peers {
         Ok((value, results.into_iter().map(Result::ok).collect()))
     }
 
+    /// Awaits `call`, which attests a manifest, unless `peer` is late and can be replaced. So the tables of one
+    /// operator that is behind delay few syncs, and none by more than `lateness`.
+    async fn await_manifest(
+        &self,
+        peer: &Peer,
+        has_window: bool,
+        call: impl Future<Output = Result<Vec<u8>, PeerError>>,
+        lateness: impl Future<Output = ()>,
+    ) -> Result<Vec<u8>, PeerError> {
+        let mut call = pin!(call);
+        if !(self.is_late(peer) && self.has_available_group()) {
+            tokio::select! {
+                biased;
+                result = &mut call => {
+                    if result.is_ok() && has_window {
+                        peer.last_late_manifest.clear();
+                    }
+                    return result;
+                }
+                () = lateness => peer.last_late_manifest.record_event(),
+            }
+            if !self.has_available_group() {
+                return call.await;
+            }
+        }
+        self.metrics.table_failures.count_event("peer_late");
+        Err(PeerError::Other)
+    }
+
     /// Tries the operator's gateways in turn until one answers or `expiry` completes.
     async fn call_peer(
         &self,
+        peer: &Peer,
         request: &PeerRequest,
-        expiry: impl Future<Output = ()> + Clone,
+        expiry: impl Future<Output = ()>,
     ) -> Result<Vec<u8>, PeerError> {
-        let Peer {
-            gateways,
-            preferred_index,
-            last_refusal,
-        } = (self.peers.get(&request.key.operator_key)).ok_or(PeerError::Other)?;
+        let (gateways, preferred_index, mut expiry) =
+            (&peer.gateways, &peer.preferred_index, pin!(expiry));
         let mut error = PeerError::Other;
         let first_index = preferred_index.load(Ordering::Relaxed);
         // However many gateways of the operator are silent, they delay a call only once.
@@ -193,7 +263,7 @@ impl Peers {
                     Err(_) => ("peer_failed", false),
                 },
                 () = wait_for_silence => ("peer_silent", false),
-                () = expiry.clone() => ("peer_slow", true),
+                () = &mut expiry => ("peer_slow", true),
             };
             self.metrics.table_failures.count_event(cause);
             preferred_index.store((index + 1) % gateways.len(), Ordering::Relaxed);
@@ -201,9 +271,7 @@ impl Peers {
                 break;
             }
         }
-        if error == PeerError::Overloaded {
-            last_refusal.record_refusal();
-        }
+        peer.last_failure.record_event();
         Err(error)
     }
 }
@@ -211,6 +279,7 @@ impl Peers {
 async fn probe_gateway(
     client: GatewayClient,
     is_silent: watch::Sender<bool>,
+    last_reply: Arc<LastEvent>,
     epoch: Duration,
 ) -> Task {
     loop {
@@ -219,6 +288,9 @@ async fn probe_gateway(
             // An error can be the timeout of a connection that an earlier probe has started.
             Ok(Err(_)) => {}
             _ => _ = is_silent.send_replace(result.is_err()),
+        }
+        if !matches!(result, Err(_) | Ok(Err(ApiError::Unreachable { .. }))) {
+            last_reply.record_event();
         }
         if result.is_ok() {
             sleep(epoch / 2).await;
@@ -230,11 +302,12 @@ async fn probe_gateway(
 mod tests {
     use shardnote_api::proto::{Payload, tables_server};
     use shardnote_api::server::{ServerOptions, serve_router};
-    use shardnote_pir::messages::{ManifestId, PeerTask, SealedKey};
+    use shardnote_pir::messages::{ManifestId, SealedKey};
     use shardnote_pir::{Cursor, Scope};
     use shardnote_protocol::network::NETWORK_FILE_VERSION;
     use shardnote_protocol::testing::TestNetwork;
     use tokio::net::TcpListener;
+    use tokio::sync::Notify;
     use tonic::service::Routes;
     use tonic::{Request, Response, Status};
 
@@ -244,6 +317,8 @@ mod tests {
 
     struct MockPeer {
         is_overloaded: bool,
+        /// It answers only after a notification, and counts its calls.
+        delay: Option<Arc<(Notify, AtomicUsize)>>,
     }
 
     #[tonic::async_trait]
@@ -257,6 +332,10 @@ mod tests {
         }
 
         async fn answer_peer(&self, _: Request<Payload>) -> Reply {
+            if let Some((notify, call_count)) = self.delay.as_deref() {
+                call_count.fetch_add(1, Ordering::Relaxed);
+                notify.notified().await;
+            }
             match self.is_overloaded {
                 true => Err(Status::resource_exhausted("its queue is full")),
                 false => Ok(Response::new(Payload::from_value(&vec![7u8]))),
@@ -264,11 +343,12 @@ mod tests {
         }
     }
 
-    /// Returns which of the operators 1 to 3 have answered operator 0.
-    async fn forward_call(
+    /// Returns the peers of operator 0, and a request for each of the operators 1 to 3. Operator 3 has `delay`.
+    async fn start_peers(
         operator_count: u8,
         overloaded_indexes: &[u8],
-    ) -> Result<Vec<bool>, ApiError> {
+        delay: Option<Arc<(Notify, AtomicUsize)>>,
+    ) -> (Peers, [PeerRequest; 3], JoinSet<Task>) {
         let keys = Vec::from_iter((0..operator_count).map(|i| OperatorKey::from_seed(&[i; 32])));
         let (mut listeners, mut operators, mut tasks) = (Vec::new(), Vec::new(), JoinSet::new());
         for (index, key) in keys.iter().enumerate() {
@@ -288,7 +368,11 @@ mod tests {
             let mut options = ServerOptions::default();
             crate::config::add_network_options(&mut options, &network, Some(key));
             let is_overloaded = overloaded_indexes.contains(&index);
-            let routes = Routes::new(tables_server::TablesServer::new(MockPeer { is_overloaded }));
+            let delay = delay.clone().filter(|_| index == 3);
+            let routes = Routes::new(tables_server::TablesServer::new(MockPeer {
+                is_overloaded,
+                delay,
+            }));
             tasks.spawn(serve_router(listener, routes.into_axum_router(), options).map(Ok));
         }
         let (options, metrics) = (ClientOptions::default(), Arc::default());
@@ -306,12 +390,61 @@ mod tests {
             task: PeerTask::Attest(ManifestId {
                 scope: Scope::Sync(Cursor::FirstLeaf(0)),
                 minted_page_count: 0,
-                window_end: 0,
+                window_end: 1,
                 payer_shard: None,
             }),
         });
-        let ((), answers) = (peers.forward_during(&requests, 1, async { Ok(()) })).await?;
+        (peers, requests, tasks)
+    }
+
+    /// Returns which peers have answered.
+    async fn forward_requests(
+        peers: &Peers,
+        requests: &[PeerRequest],
+    ) -> Result<Vec<bool>, ApiError> {
+        let ((), answers) = (peers.forward_during(requests, async { Ok(()) })).await?;
         Ok(answers.iter().map(Option::is_some).collect())
+    }
+
+    async fn forward_call(
+        operator_count: u8,
+        overloaded_indexes: &[u8],
+    ) -> Result<Vec<bool>, ApiError> {
+        let (peers, requests, _tasks) = start_peers(operator_count, overloaded_indexes, None).await;
+        forward_requests(&peers, &requests).await
+    }
+
+    #[tokio::test]
+    async fn a_late_peer_is_named_at_once_only_if_the_wallet_can_replace_it() {
+        for (operator_count, expected_answer, expected_call_count) in [(5, false, 1), (4, true, 2)]
+        {
+            let delay = Arc::<(Notify, AtomicUsize)>::default();
+            let (peers, requests, _tasks) =
+                start_peers(operator_count, &[], Some(delay.clone())).await;
+            let peer = &peers.peers[&requests[2].key.operator_key];
+            let call = peers.call_peer(peer, &requests[2], std::future::pending());
+            let become_late = async {
+                while delay.1.load(Ordering::Relaxed) == 0 {
+                    sleep(Duration::from_millis(1)).await;
+                }
+            };
+            let mut manifest = pin!(peers.await_manifest(peer, true, call, become_late));
+            let result = tokio::select! {
+                biased;
+                result = &mut manifest => result,
+                () = async { while !peers.is_late(peer) { sleep(Duration::from_millis(1)).await } } => {
+                    delay.0.notify_one();
+                    manifest.await
+                }
+            };
+            assert_eq!(result.is_ok(), expected_answer);
+            assert!(peers.is_late(peer));
+            delay.0.notify_one();
+            let answers = forward_requests(&peers, &requests).await;
+            assert_eq!(answers, Ok(vec![true, true, expected_answer]));
+            assert_eq!(delay.1.load(Ordering::Relaxed), expected_call_count);
+            assert_eq!(peers.is_late(peer), !expected_answer);
+        }
     }
 
     #[tokio::test]

@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use shardnote_pir::operator::WINDOWS_PER_EPOCH;
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout_at};
 
@@ -32,7 +31,8 @@ impl TableProgress {
 }
 
 /// Returns the end of the first offered window that reaches `min_leaf_count`, which the tables should have. If
-/// they have not grown for the interval of the windows, the root may have stopped, and the newest seal serves.
+/// they have not grown for an epoch, the root may have stopped, and the newest seal serves. A shorter timeout
+/// would let a process with a late feed make all its peers build further windows.
 pub async fn wait_for_window(
     mut progress: watch::Receiver<TableProgress>,
     select_window_end: impl Fn() -> Option<u64>,
@@ -47,7 +47,7 @@ pub async fn wait_for_window(
         if let Some(window_end) = select_window_end() {
             return window_end;
         }
-        let deadline = reached_at + epoch / WINDOWS_PER_EPOCH;
+        let deadline = reached_at + epoch;
         if leaf_count < min_leaf_count
             || !matches!(timeout_at(deadline, progress.changed()).await, Ok(Ok(())))
         {
@@ -89,8 +89,8 @@ mod tests {
     async fn a_manifest_waits_for_an_offered_window_only_while_the_tables_grow() {
         for (last_count, delay, expected) in [
             (20, Duration::ZERO, (15, 5 * SEAL_INTERVAL)),
-            (12, Duration::ZERO, (12, 5 * SEAL_INTERVAL)),
-            (12, EPOCH, (12, Duration::ZERO)),
+            (12, Duration::ZERO, (12, 2 * SEAL_INTERVAL + EPOCH)),
+            (12, 2 * EPOCH, (12, Duration::ZERO)),
         ] {
             assert_eq!(request_window(last_count, delay).await, expected);
         }

@@ -3,15 +3,20 @@
 use std::{
     any::Any,
     collections::VecDeque,
-    sync::{Arc, Mutex},
+    sync::{Arc, Mutex, MutexGuard},
 };
 
 use quick_cache::{DefaultHashBuilder, Lifecycle, OptionsBuilder, Weighter, sync::Cache};
 use shardnote_protocol::chain::ShardId;
 
 use super::{
-    Result, catalog::TagRange, note_table::PageIndex, rows::Table, source::PreparedLeaf,
-    tag_table::TagHeader, tail::TailKey,
+    Result,
+    catalog::TagRange,
+    note_table::PageIndex,
+    rows::{Table, allocate_rows},
+    source::PreparedLeaf,
+    tag_table::TagHeader,
+    tail::TailKey,
 };
 
 /// The memory of an entry besides its value's heap data.
@@ -22,6 +27,10 @@ const TYPICAL_ENTRY_BYTES: u64 = 1 << 20;
 const MAX_ESTIMATED_ENTRY_COUNT: u64 = 1 << 16;
 /// Each seal supersedes about 4 entries. Without this limit they would fill the whole cache.
 const MAX_TEMPORARY_ENTRY_COUNT: usize = 128;
+/// The buffers of superseded open pages take at most one part in this many of the limit.
+const SPARE_ROWS_DIVISOR: u64 = 16;
+/// The allocator itself reuses smaller buffers.
+const MIN_SPARE_ROW_BYTES: usize = 4 << 20;
 
 /// `end` is the leaf count at which a page ends, which for the open page is that of a window.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -68,6 +77,9 @@ pub(super) struct TableCache {
     entries: Cache<CacheKey, Arc<dyn CacheValue>, ByteWeighter, DefaultHashBuilder, KeepHeldValues>,
     /// The entries that later leaves supersede, least recently used first.
     temporary_keys: Mutex<VecDeque<CacheKey>>,
+    /// Oldest first. A virtual machine can take longer to fault a fresh buffer in than to build its page.
+    spare_rows: Mutex<VecDeque<Vec<u8>>>,
+    max_spare_bytes: usize,
 }
 
 impl Weighter<CacheKey, Arc<dyn CacheValue>> for ByteWeighter {
@@ -109,6 +121,10 @@ fn downcast_value<T: CacheValue>(value: Arc<dyn CacheValue>) -> Arc<T> {
 
 impl TableCache {
     pub fn new(max_bytes: u64) -> Self {
+        let max_spare_bytes = Some(max_bytes / SPARE_ROWS_DIVISOR)
+            .filter(|&byte_count| byte_count >= MIN_SPARE_ROW_BYTES as u64)
+            .unwrap_or(0);
+        let max_bytes = max_bytes - max_spare_bytes;
         let entry_count = (max_bytes / TYPICAL_ENTRY_BYTES).clamp(1, MAX_ESTIMATED_ENTRY_COUNT);
         // One shard, so that an entry may take a large part of the capacity.
         let options = OptionsBuilder::new()
@@ -126,6 +142,8 @@ impl TableCache {
                 KeepHeldValues,
             ),
             temporary_keys: Mutex::default(),
+            spare_rows: Mutex::default(),
+            max_spare_bytes: max_spare_bytes.try_into().unwrap_or(usize::MAX),
         }
     }
 
@@ -138,6 +156,45 @@ impl TableCache {
 
     pub fn byte_count(&self) -> u64 {
         self.entries.weight()
+            + self
+                .lock_spare_rows()
+                .iter()
+                .map(Vec::capacity)
+                .sum::<usize>() as u64
+    }
+
+    fn lock_spare_rows(&self) -> MutexGuard<'_, VecDeque<Vec<u8>>> {
+        self.spare_rows.lock().expect("no holder panics")
+    }
+
+    /// Returns `byte_count` zeros, in the smallest spare buffer that is at most twice as large.
+    pub fn allocate_temporary_rows(&self, byte_count: usize) -> Vec<u8> {
+        let mut spare_rows = self.lock_spare_rows();
+        let capacities = spare_rows.iter().map(Vec::capacity).zip(0..);
+        let best_fit = (capacities
+            .filter(|(capacity, _)| (byte_count..=2 * byte_count).contains(capacity)))
+        .min();
+        let rows = best_fit.and_then(|(_, index)| spare_rows.remove(index));
+        drop(spare_rows);
+        let Some(mut rows) = rows else {
+            return allocate_rows(byte_count);
+        };
+        rows.clear();
+        rows.resize(byte_count, 0);
+        rows
+    }
+
+    /// Keeps the buffer of `value`, if that is a large table without a reader.
+    fn recycle_rows(&self, value: Arc<dyn CacheValue>) {
+        let value: Arc<dyn Any + Send + Sync> = value;
+        let table = value.downcast::<Table>().ok().and_then(Arc::into_inner);
+        if let Some(table) = table.filter(|table| table.rows.capacity() >= MIN_SPARE_ROW_BYTES) {
+            let mut spare_rows = self.lock_spare_rows();
+            spare_rows.push_back(table.rows);
+            while spare_rows.iter().map(Vec::capacity).sum::<usize>() > self.max_spare_bytes {
+                spare_rows.pop_front();
+            }
+        }
     }
 
     pub fn max_byte_count(&self) -> u64 {
@@ -185,9 +242,13 @@ impl TableCache {
         let excess_count = temporary_keys
             .len()
             .saturating_sub(MAX_TEMPORARY_ENTRY_COUNT);
-        temporary_keys
-            .drain(..excess_count)
-            .for_each(|key| self.remove(key));
+        let excess_keys = Vec::from_iter(temporary_keys.drain(..excess_count));
+        drop(temporary_keys);
+        for key in excess_keys {
+            if let Some((CacheKey::NoteTable { .. }, value)) = self.entries.remove(&key) {
+                self.recycle_rows(value);
+            }
+        }
     }
 }
 
@@ -201,6 +262,28 @@ mod tests {
         fn count_bytes(&self) -> usize {
             VALUE_BYTES - ENTRY_OVERHEAD_BYTES
         }
+    }
+
+    #[test]
+    fn a_superseded_open_page_without_a_reader_provides_the_zeroed_buffer_of_the_next() {
+        const ROW_BYTES: usize = MIN_SPARE_ROW_BYTES;
+        let cache = TableCache::new(SPARE_ROWS_DIVISOR * 2 * ROW_BYTES as u64);
+        let keys = [1, 2].map(|end| CacheKey::NoteTable { end });
+        let [address, _] = keys.map(|key| {
+            let rows = vec![7; ROW_BYTES];
+            let (address, info) = (rows.as_ptr(), borsh::from_slice(&[0; 40]).unwrap());
+            cache.mark_temporary(&[key]);
+            cache.insert(key, Table { info, rows });
+            address
+        });
+        let _reader = cache.get::<Table>(keys[1]);
+        for end in 0..MAX_TEMPORARY_ENTRY_COUNT as u64 {
+            cache.mark_temporary(&[CacheKey::PageIndex { end }]);
+        }
+        assert_eq!(cache.byte_count(), ROW_BYTES as u64);
+        let rows = cache.allocate_temporary_rows(ROW_BYTES - 64);
+        assert!(rows.as_ptr() == address && rows == vec![0; ROW_BYTES - 64]);
+        assert_eq!(cache.byte_count(), 0);
     }
 
     #[test]

@@ -7,7 +7,7 @@ use shardnote_protocol::{chain::ShardId, field::FieldElement, genesis::Timing, t
 
 use super::{
     catalog::PageSummary,
-    rows::{Table, allocate_rows},
+    rows::Table,
     source::{PreparedBatch, PreparedLeaf},
 };
 use crate::{
@@ -173,11 +173,13 @@ impl<'a> Iterator for RowPacker<'a> {
 }
 
 /// Builds the page at `first_position` from its first `leaves`, of which there is one or more.
+/// `allocate_rows` returns a number of zeros.
 pub(super) fn build_page(
     geometry: Geometry,
     timing: &Timing,
     first_position: u64,
     leaves: &[&PreparedLeaf],
+    allocate_rows: impl FnOnce(usize) -> Vec<u8> + Send,
 ) -> (Table, PageIndex) {
     let get_shape = || geometry.get_page_shape(first_position + leaves.len() as u64);
     let hash_tree = || {

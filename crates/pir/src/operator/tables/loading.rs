@@ -12,7 +12,7 @@ use crate::{
         catalog::{PageSummary, TagRange},
         files::{FileName, encode_section},
         note_table::{PageIndex, build_page},
-        rows::Table,
+        rows::{Table, allocate_rows},
         source::PreparedLeaf,
         tag_table::{TagHeader, TagTableBuilder},
     },
@@ -264,6 +264,10 @@ impl Tables {
             &self.genesis.timing,
             start,
             &leaves,
+            |byte_count| match self.get_complete_page(end) {
+                Some(_) => allocate_rows(byte_count),
+                None => self.cache.allocate_temporary_rows(byte_count),
+            },
         ))
     }
 

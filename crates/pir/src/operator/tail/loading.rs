@@ -16,7 +16,7 @@ use crate::{
         catalog::TagRange,
         files::{FileName, encode_section},
         note_table::{PageIndex, build_page},
-        rows::Table,
+        rows::{Table, allocate_rows},
         source::{PreparedLeaf, SealedEpoch},
         tables::Tables,
         tag_table::{TagHeader, TagTableBuilder},
@@ -180,7 +180,13 @@ impl Tables {
         let start = (end - 1) / geometry.page_size() * geometry.page_size();
         let leaves = self.collect_tail_leaves(shard, start..end)?;
         let leaves = Vec::from_iter(leaves.iter().flat_map(|leaf| leaf.iter()));
-        Ok(build_page(geometry, &self.genesis.timing, start, &leaves))
+        Ok(build_page(
+            geometry,
+            &self.genesis.timing,
+            start,
+            &leaves,
+            allocate_rows,
+        ))
     }
 
     /// Returns a list of one leaf for each of `positions`. The copies of an open page share them.
