@@ -463,6 +463,26 @@ mod tests {
     }
 
     #[test]
+    fn reports_each_kind_of_wallet_apart_and_counts_the_payments_of_both() {
+        let [mut first, mut second] = <[MemberMeasurement; 2]>::default();
+        first.add_value(5000, Production, Figure::PayerMs, Some(801));
+        first.add_value(5000, Production, Figure::SameShardPayeeMs, Some(701));
+        for offset_ms in [0, 5000, 5001] {
+            second.add_value(offset_ms, Storeless, Figure::PayerMs, Some(901));
+        }
+        second.add_outage(5000..6000);
+        first.add_part(serde_json::from_value(json!(second)).unwrap());
+        let report = first.to_report(1000.0);
+        let details = &report["member_path"];
+        assert_eq!(report["member_payment_count"], 4);
+        assert_eq!(report["production_percent"], 25.0);
+        assert_eq!(report["storeless_payer_p99_ms"], 910);
+        assert_eq!(details["distributions"]["storeless_payer_ms"]["count"], 3);
+        assert_eq!(details["windows"]["payer_p99_ms"], json!([null, 801]));
+        assert_eq!(details["during_outage"]["same_shard_payee_p99_ms"], 701);
+    }
+
+    #[test]
     fn divides_baseline_cpu_by_all_transfers_and_the_rest_by_payments() {
         let [mut first, mut second] = <[MemberMeasurement; 2]>::default();
         for offset_ms in (0..10_000).step_by(100) {

@@ -48,9 +48,18 @@ impl StorelessSteps {
     ) -> Result<FollowRequest> {
         let Arrival { due_ms, source, .. } = arrival;
         let (recorder, clock) = (&self.recorder, self.recorder.clock);
-        let spend_context =
+        let mut spend_context =
             (wallet.fetch_spend_context(self.factory.get_first_counts(source))).await?;
-        wallet.check_lag(&spend_context, arrival.destination)?;
+        if wallet
+            .check_lag(&spend_context, arrival.destination)
+            .is_err()
+        {
+            // A production wallet that cannot prove early starts again at Pay.
+            clock.sleep_until(due_ms).await;
+            let old_counts = spend_context.update.checkpoint.leaf_counts();
+            spend_context = wallet.fetch_spend_context(old_counts).await?;
+            wallet.check_lag(&spend_context, arrival.destination)?;
+        }
         let checkpoint = &spend_context.update.checkpoint;
         let (network_id, day) = (
             self.factory.genesis().id(),
