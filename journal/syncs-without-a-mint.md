@@ -67,6 +67,9 @@ that had last synced before the load. Before is c4b2e562, and after is 746541bf.
 
 The 4 cores were full, so healthy syncs took 1.2 to 2.8 s in both versions. On 8 cores the new one took 0.5 s, and 0.7 s at every time of the outage.
 
+The scale model of the full-size failure limits each gateway to 400 KB/s, beside 3 new waits per second. After 30 s without the root, a sync of 0.4.0 had not
+ended in 60 s. With the [tables for waits](tail-tables.md) too, it took 0.7 s in one run on 8 cores.
+
 ## What stands in the way
 
 - A pass reads the whole tail, so an operator's time is linear in it: 0.11 core-s for each sync after an hour of the peak. Only wallets of one shard share a pass.
