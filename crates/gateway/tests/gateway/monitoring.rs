@@ -541,3 +541,20 @@ async fn reports_a_proving_key_while_it_is_missing() {
     std::fs::remove_file(&paths[2]).unwrap();
     wait_for_warning(true).await;
 }
+
+#[tokio::test]
+async fn exports_its_memory_and_that_of_its_caches() {
+    let mut network = MockNetwork::start();
+    let gateway = network.start_gateway().await;
+    network.run_epochs(3);
+    network.assert_follows_all(&gateway).await;
+    let resident_bytes = gateway.get_metric("resident_bytes").await.unwrap();
+    for cache in ["recent_blocks", "store_memtables", "history_frames"] {
+        let name = format!("cache_bytes{{cache=\"{cache}\"}}");
+        let byte_count = gateway.get_metric(&name).await.unwrap();
+        assert!(
+            (1.0..resident_bytes).contains(&byte_count),
+            "cache={cache} byte_count={byte_count}"
+        );
+    }
+}

@@ -143,6 +143,19 @@ async fn client_names_a_refused_connection_a_timeout_and_a_bad_url() {
     assert!(matches!(result, Err(ApiError::InvalidConfiguration { .. })));
 }
 
+/// The blocking calls pause the gateway, which shares this thread.
+#[tokio::test]
+async fn a_paused_gateway_queues_a_burst_of_connections() {
+    let network = MockNetwork::start();
+    let gateway = network.start_gateway().await;
+    gateway.client.list_chain_tips().await.unwrap();
+    let system_limit = std::fs::read_to_string("/proc/sys/net/core/somaxconn").unwrap();
+    let connection_count = system_limit.trim().parse::<usize>().unwrap().min(300);
+    let connect = |_| std::net::TcpStream::connect_timeout(&gateway.address, TIMEOUT);
+    let connections: std::io::Result<Vec<_>> = (0..connection_count).map(connect).collect();
+    connections.expect("the accept queue holds every connection");
+}
+
 #[tokio::test]
 async fn the_refusal_of_an_unknown_method_names_it() {
     let network = MockNetwork::start();
