@@ -40,6 +40,8 @@ use crate::{
 /// Each HTTP/2 frame costs its sender a system call. Wallets keep the default of 16 KiB, because they see
 /// the progress of a slow link only in whole frames.
 const GATEWAY_FRAME_BYTES: u32 = 128 << 10;
+/// The feed's 19 MB/s at the peak then survive a round trip of 0.4 s, with the pauses of both processes.
+const GATEWAY_STREAM_WINDOW_BYTES: u32 = 16 << 20;
 /// Without a buffer, TLS makes one system call for each 4 KiB that a gateway receives.
 const GATEWAY_READ_BUFFER_BYTES: usize = 64 << 10;
 
@@ -178,7 +180,8 @@ pub(crate) fn create_connection(
     // Every read bypasses a buffer of 1 byte.
     let mut buffer_size = 1;
     if matches!(server, Some(ServerId::Gateway(_))) {
-        endpoint = endpoint.max_frame_size(GATEWAY_FRAME_BYTES);
+        endpoint = (endpoint.max_frame_size(GATEWAY_FRAME_BYTES))
+            .initial_stream_window_size(GATEWAY_STREAM_WINDOW_BYTES);
         buffer_size = GATEWAY_READ_BUFFER_BYTES;
     }
     let default_port = match endpoint.uri().scheme_str() {

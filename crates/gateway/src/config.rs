@@ -141,6 +141,8 @@ fn get_priority(path: &str) -> Priority {
     }
 }
 
+/// 0.2 s of the feed at the peak, so that a stream keeps up although its task gets few turns.
+const FEED_BUFFER_BYTES: usize = 4 << 20;
 /// The file descriptors of the archive and the tables.
 const STORE_DESCRIPTOR_COUNT: u64 = 256;
 
@@ -199,6 +201,7 @@ impl GatewayConfig {
             limits: self.limits.clone(),
             tls_acceptor: self.tls.as_ref().map(TlsFiles::load_acceptor).transpose()?,
             is_behind_proxy: self.behind_tls_proxy,
+            max_send_buffer_bytes: (self.role == GatewayRole::Ingest).then_some(FEED_BUFFER_BYTES),
             accepts_browsers: true,
             get_priority: Some(get_priority),
             ..ServerOptions::default()
