@@ -96,6 +96,9 @@ pub struct GatewayConfig {
     /// has 2.4 GB. With 0, with `followed_shards` or without `key_file`, the gateway builds none.
     #[serde(default = "get_default_table_cache_bytes")]
     pub table_cache_bytes: u64,
+    /// The memory for the blocks that an outage of the root or a zone leaves unsealed, in a process that
+    /// serves light wallets; 2 GiB if unset. Older ones are read from the archive for each table.
+    pub unsealed_block_bytes: Option<u64>,
     /// Prunes no block and accepts no pruned one, so that a later audit can verify the certificates
     /// inside old blocks too. It is off because the history then takes several times the disk,
     /// and the gateway cannot catch up on heights that all nodes have pruned. Turn it on for an
@@ -116,6 +119,9 @@ pub struct GatewayConfig {
 
 /// Up to three nodes may accept a transaction and then not relay it, so one more gets it.
 pub const DEFAULT_FORWARD_NODE_COUNT: usize = COMMITTEE_SIZE - QUORUM_SIZE + 1;
+
+/// About 2 minutes of the peak.
+pub(crate) const DEFAULT_UNSEALED_BLOCK_BYTES: u64 = 2 << 30;
 
 fn get_default_forward_node_count() -> usize {
     DEFAULT_FORWARD_NODE_COUNT
@@ -176,6 +182,7 @@ impl GatewayConfig {
             forward_node_count: get_default_forward_node_count(),
             followed_shards: None,
             table_cache_bytes: get_default_table_cache_bytes(),
+            unsealed_block_bytes: None,
             keep_whole_blocks: false,
             range_height_count: None,
             ca_certificate_file: None,

@@ -18,8 +18,9 @@ use crate::archive::ChainState;
 use crate::lookup_keys::LookupKeyCache;
 
 /// An update has at most this many of a segment's blocks, because the header proofs of a segment
-/// grow with the square of its length. Readers fetch the others when they need them.
-const MAX_UPDATE_BLOCK_COUNT: usize = 16;
+/// grow with the square of its length. Readers fetch the others when they need them. A full segment of
+/// a shard at the peak has fewer, so a late ingest process causes no query.
+const MAX_UPDATE_BLOCK_COUNT: usize = 32;
 
 /// The news of one chain. It does not depend on earlier updates, so a receiver may skip any.
 #[derive(BorshSerialize, BorshDeserialize)]

@@ -1,16 +1,17 @@
 //! The ingest role: follows chains into the archive, and serves the operator's other processes.
 
+use std::num::NonZero;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{FutureExt, Stream, StreamExt, stream};
 use shardnote_api::proto::ingest_server::Ingest;
 use shardnote_api::proto::{Empty, Payload};
-use shardnote_api::server::Scheduler;
+use shardnote_api::server::{Priority, Scheduler};
 use shardnote_api::service::{PayloadStream, decode_request, get_client_quota};
 use shardnote_protocol::chain::{ChainId, ShardId};
 use shardnote_protocol::signature::PublicKey;
-use tokio::sync::broadcast;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, broadcast};
 use tokio::time::{Instant, sleep_until};
 use tonic::{Request, Response, Status};
 
@@ -95,6 +96,33 @@ pub struct IngestService {
     pub fences: FenceBatchers,
     pub operator: PublicKey,
     pub scheduler: Arc<Scheduler>,
+    pub query_permits: QueryPermits,
+}
+
+/// Leaves half of the cores to the feed. A late feed causes queries, which must not make it later.
+pub struct QueryPermits {
+    waits: Arc<Semaphore>,
+    syncs: Arc<Semaphore>,
+}
+
+impl Default for QueryPermits {
+    fn default() -> Self {
+        let core_count = std::thread::available_parallelism().map_or(1, NonZero::get);
+        let [waits, syncs] = [(); 2].map(|()| Arc::new(Semaphore::new(core_count.div_ceil(4))));
+        Self { waits, syncs }
+    }
+}
+
+impl QueryPermits {
+    /// A payment's query reads one block or a few tree groups, and needs no permit.
+    async fn acquire_permit(&self, priority: Priority) -> Option<OwnedSemaphorePermit> {
+        let permits = match priority {
+            Priority::Payment => return None,
+            Priority::Wait => &self.waits,
+            Priority::Sync | Priority::TablePass => &self.syncs,
+        };
+        permits.clone().acquire_owned().await.ok()
+    }
 }
 
 impl IngestService {
@@ -141,7 +169,9 @@ impl Ingest for IngestService {
             self.publisher.clone(),
             find_query_handler(request.get_ref())?,
         );
-        let read = move || answer(&publisher.reader, request.get_ref());
+        let permit = self.query_permits.acquire_permit(priority).await;
+        // The closure owns the permit, because a cancelled request does not stop a blocking task.
+        let read = move || (answer(&publisher.reader, request.get_ref()), permit).0;
         let answer = self.scheduler.run_task(priority, read).await;
         Ok(Response::new(
             answer.map_err(|_| Status::internal("the query failed"))??,

@@ -31,13 +31,15 @@ use crate::archive::Archive;
 use crate::batch_cache::BatchCache;
 use crate::chains::ChainStarter;
 use crate::committee::Committees;
-use crate::config::{GatewayConfig, GatewayRole, add_network_options};
+use crate::config::{
+    DEFAULT_UNSEALED_BLOCK_BYTES, GatewayConfig, GatewayRole, add_network_options,
+};
 use crate::error::GatewayError;
 use crate::feed::FeedBuilder;
 use crate::fences::{BatchPacer, FenceBatcher, FenceBatchers};
 use crate::follower::ChainLateness;
 use crate::forwarding::{Forwarder, GrpcIo, ProofScreen};
-use crate::ingest::{IngestService, start_following};
+use crate::ingest::{IngestService, QueryPermits, start_following};
 use crate::ledger::{Ledger, Source};
 use crate::lookup_keys::LookupKeyCache;
 use crate::monitoring::{Monitor, WorkloadMetrics};
@@ -253,7 +255,15 @@ impl Assembly {
             &settings.client_options,
         ));
         let chains = config.list_followed_chains(&genesis)?;
-        let ledger = Arc::new(Ledger::new(genesis, &chains, source));
+        let mut ledger = Ledger::new(genesis, &chains, source);
+        if config.role == GatewayRole::Serving || (config.has_tables() && operator_key.is_some()) {
+            ledger.set_backlog_limit(
+                config
+                    .unsealed_block_bytes
+                    .unwrap_or(DEFAULT_UNSEALED_BLOCK_BYTES),
+            );
+        }
+        let ledger = Arc::new(ledger);
         let counters = settings.server_options.counters.clone();
         let monitor = Arc::new(Monitor::new(
             ledger.clone(),
@@ -312,6 +322,7 @@ impl Assembly {
                 fences: fences.clone(),
                 operator: key.public_key(),
                 scheduler: self.settings.server_options.scheduler.clone(),
+                query_permits: QueryPermits::default(),
             };
             let interceptor = require_network_id(self.ledger.genesis.id());
             routes = routes.add_service(IngestServer::with_interceptor(service, interceptor));

@@ -93,6 +93,12 @@ impl Ledger {
         ledger
     }
 
+    /// Keeps up to `byte_count` of the blocks that the tables still need, beside the recent ones.
+    pub fn set_backlog_limit(&mut self, byte_count: u64) {
+        let window = self.window.get_mut().expect("no update panics");
+        window.max_backlog_bytes = usize::try_from(byte_count).unwrap_or(usize::MAX);
+    }
+
     /// Lists the caches in the metrics until the result is dropped.
     pub fn register_gauges(self: &Arc<Self>) -> [CacheGauge; 3] {
         let [first, second, third] = [self; 3].map(Arc::clone);

@@ -59,7 +59,8 @@ impl<'a> LedgerView<'a> {
             return self.ledger.read_block(chain, height);
         }
         let entry = self.ledger.get_entry(chain, height);
-        entry.map(|(block, _)| block).ok_or(NOT_IN_MEMORY)
+        let find_old_block = || self.ledger.old_blocks.get(&(chain, height));
+        (entry.map(|(block, _)| block).or_else(find_old_block)).ok_or(NOT_IN_MEMORY)
     }
 
     /// Returns the batch of a followed shard, whose tree the caller may then read.
