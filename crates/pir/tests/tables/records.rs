@@ -508,3 +508,22 @@ fn checkpoint_within_a_tick_of_two_tables_loses_no_record() {
     }
     assert_eq!(actual.len(), expected.len());
 }
+
+/// Peer 2 is silent for 1 s, and then answers.
+#[test]
+fn short_pause_of_a_peer_moves_only_the_cohorts_with_a_shorter_delay() {
+    for (move_delay_ms, expected) in [(100, true), (500, false)] {
+        let mut world = World::new(14);
+        world.records.move_delay = Duration::from_millis(move_delay_ms);
+        let (_, mut cohort) = world.start_wait(vec![[7; 16]]);
+        world.take_replies(&mut cohort, 0);
+        let batch = [world.create_batch(1)];
+        world.seal_batches(EPOCH_MS, &batch);
+        let mut replies = (1..=20).flat_map(|step_index| {
+            (world.operators).set_fault(2, (step_index < 10).then_some(Fault::Unreachable));
+            world.take_replies(&mut cohort, 100)
+        });
+        let is_named = replies.any(|(_, reply)| matches!(reply, Ok(RecordReply::PeerFailed(_))));
+        assert_eq!(is_named, expected, "move_delay_ms={move_delay_ms}");
+    }
+}
