@@ -24,7 +24,7 @@ const HEARTBEATS_PER_EPOCH: u32 = 2;
 const REPORTS_PER_EPOCH: u32 = 4;
 /// The limit on slots is updated as often.
 const SWEEPS_PER_EPOCH: u32 = 10;
-const LOAD_SAMPLES_PER_EPOCH: u32 = 50;
+const LOAD_SAMPLE_INTERVAL: Duration = Duration::from_millis(20);
 /// The passes leave out a stream that has this many unread answers.
 const MAX_UNREAD_ANSWER_COUNT: usize = 8;
 
@@ -156,8 +156,8 @@ async fn dispatch_passes(
         (records.table_end.subscribe(), LoadMeter::new(records.epoch));
     let mut busy_clock = BusyClock::new();
     let [mut sweep_timer, mut sample_timer] =
-        [SWEEPS_PER_EPOCH, LOAD_SAMPLES_PER_EPOCH].map(|count| {
-            let mut timer = interval(records.epoch / count);
+        [records.epoch / SWEEPS_PER_EPOCH, LOAD_SAMPLE_INTERVAL].map(|period| {
+            let mut timer = interval(period);
             timer.set_missed_tick_behavior(MissedTickBehavior::Skip);
             timer
         });
