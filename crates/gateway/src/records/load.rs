@@ -26,6 +26,9 @@ const MIN_SLOT_LIMIT: usize = 1024;
 const PERIOD_EPOCH_PERCENTAGE: u32 = 80;
 /// The limit is the highest estimate of this many periods, so the burst of a failover does not lower it.
 const PERIOD_COUNT: usize = 4;
+/// The same during a root's backlog. Waits that start then add little to its passes, and would return
+/// together after a refusal.
+const BACKLOG_PERIOD_COUNT: usize = 24;
 /// The slots of a wallet's stream reach the passes of all its operators within this many updates of the
 /// limit.
 const START_UPDATE_COUNT: usize = 5;
@@ -91,6 +94,7 @@ pub struct LoadMeter {
     duration: Duration,
     busy_time: Duration,
     slot_seconds: f64,
+    has_backlog: bool,
     estimates: VecDeque<usize>,
 }
 
@@ -106,8 +110,14 @@ impl LoadMeter {
             duration: Duration::ZERO,
             busy_time: Duration::ZERO,
             slot_seconds: 0.0,
+            has_backlog: false,
             estimates: VecDeque::from([estimate_capacity(0.0, 0.0)]),
         }
+    }
+
+    /// Records that the passes are reading the tables of a backlog.
+    pub fn record_backlog(&mut self) {
+        self.has_backlog = true;
     }
 
     /// Records that the process has served `slot_count` slots for `duration`.
@@ -121,7 +131,11 @@ impl LoadMeter {
         let duration = std::mem::take(&mut self.duration);
         let utilization = std::mem::take(&mut self.busy_time).div_duration_f64(duration);
         let slot_count = std::mem::take(&mut self.slot_seconds) / duration.as_secs_f64();
-        (self.estimates).truncate(PERIOD_COUNT - 1);
+        let period_count = match std::mem::take(&mut self.has_backlog) {
+            true => BACKLOG_PERIOD_COUNT,
+            false => PERIOD_COUNT,
+        };
+        (self.estimates).truncate(period_count - 1);
         (self.estimates).push_front(estimate_capacity(slot_count, utilization));
     }
 
@@ -237,6 +251,19 @@ mod tests {
             }
             let slot_limit = meter.slot_limit();
             assert!(expected.contains(&slot_limit), "slot_limit={slot_limit}");
+        }
+    }
+
+    #[test]
+    fn backlog_lowers_the_limit_only_if_it_lasts() {
+        let mut meter = LoadMeter::new(EPOCH);
+        meter.record_sample(EPOCH, EPOCH / 2, 20_000);
+        for (step_count, expected) in [(150, true), (50, false)] {
+            for _ in 0..step_count {
+                meter.record_backlog();
+                meter.record_sample(STEP, STEP, 20_000);
+            }
+            assert_eq!(meter.slot_limit() > 20_000, expected);
         }
     }
 

@@ -78,6 +78,8 @@ struct RecordState {
     /// The greatest sum of the time of a pass that catches up and the age of one of its streams. What
     /// of it lies in the future is the recent delay of such streams.
     catch_up_deadline_ms: AtomicU64,
+    /// The position after the newest full table.
+    backlog_end: AtomicU64,
     epoch: Duration,
     metrics: Arc<WorkloadMetrics>,
 }
@@ -148,6 +150,10 @@ impl RecordState {
     fn append_seal(&self, seal: PreparedSeal, arrival_time: Option<Instant>) {
         for table in seal.tables() {
             self.metrics.built.observe_age(table.seal_timestamp_ms());
+            if table.is_full() {
+                self.backlog_end
+                    .store(table.end_position(), Ordering::Relaxed);
+            }
         }
         let mut ledger = self.write_ledger();
         let _old_tables = ledger.append_seal(seal, self.measure_age());
@@ -207,6 +213,7 @@ impl RecordService {
             table_end: watch::Sender::new(0),
             feed_delay_ms: AtomicU64::new(0),
             catch_up_deadline_ms: AtomicU64::new(0),
+            backlog_end: AtomicU64::new(0),
             tails: Mutex::new(TailLedger::new(epoch)),
             created_at: Instant::now(),
             epoch,
@@ -244,10 +251,12 @@ impl RecordService {
     }
 
     /// Refuses a wallet's query beyond the limit on slots, so that the running ones stay on time. One
-    /// that is far behind counts several times, and needs earlier such queries to have caught up.
+    /// that is far behind them counts several times, and needs earlier such queries to have caught up.
     async fn admit_stream(&self, position: u64, slot_count: usize) -> Result<(), ApiError> {
         let (load, epoch) = (&self.passes.load, self.state.epoch);
-        let weight = 1 + self.state.read_ledger().count_table_bytes(position) / CATCH_UP_BYTE_COUNT;
+        let [own_bytes, live_bytes] = [position, self.passes.progress().answered_position]
+            .map(|position| self.state.read_ledger().count_table_bytes(position));
+        let weight = 1 + own_bytes.saturating_sub(live_bytes) / CATCH_UP_BYTE_COUNT;
         if load.is_full() || weight > 1 && self.state.measure_catch_up_delay() > epoch {
             return Err(self.refuse_load());
         }

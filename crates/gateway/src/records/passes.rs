@@ -1,5 +1,6 @@
 //! Runs the passes over record tables, and streams their answers.
 
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -206,6 +207,9 @@ async fn dispatch_passes(
         }
         let table_end = ledger.get_table_end();
         let answered_position = schedule.get_answered_position(table_end);
+        if answered_position < records.backlog_end.load(Ordering::Relaxed).min(table_end) {
+            meter.record_backlog();
+        }
         // Every wait is delayed while a live pass remains, however few cores it uses.
         busy_clock.set_pass_share(match answered_position < table_end {
             true => 1.0,

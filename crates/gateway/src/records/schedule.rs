@@ -1,9 +1,9 @@
 //! Decides which streams of answers share the next pass over a record table.
 //!
-//! A stream is *live* once it has reached the newest table, and live streams always go first. The
-//! others catch up in *sweeps*. A sweep starts at its oldest table, and takes along each stream whose
-//! table it reaches, so it reads every table once. New waits have a sweep of their own. If they waited
-//! behind old streams, they would time out and return as old streams.
+//! A stream is *live* once it has reached the newest table or the other live streams. Live streams always
+//! go first, and the others catch up in *sweeps*. A sweep starts at its oldest table, and takes along each
+//! stream whose table it reaches, so it reads every table once. New waits have a sweep of their own. If
+//! they waited behind old streams, they would time out and return as old streams.
 
 use std::collections::BTreeMap;
 
@@ -66,7 +66,9 @@ impl<T: Cursor> PassSchedule<T> {
     pub fn add_cursor(&mut self, cursor: T, find_end: impl Fn(u64) -> Option<u64>) {
         let position = cursor.position();
         let ends = std::iter::successors(find_end(position), |&end| find_end(end));
+        let live_position = self.0[StreamClass::Live as usize].get_min_position();
         let class = match ends.take(MAX_RECENT_TABLE_COUNT + 1).count() {
+            _ if live_position.is_some_and(|live| live <= position) => StreamClass::Live,
             0 => StreamClass::Live,
             1..=MAX_RECENT_TABLE_COUNT => StreamClass::Recent,
             _ => StreamClass::Old,
@@ -239,6 +241,15 @@ mod tests {
             schedule.start_sweeps();
             assert_eq!(run_round(&mut schedule, 200).pop(), expected);
         }
+    }
+
+    #[test]
+    fn stream_ahead_of_late_live_streams_shares_their_passes() {
+        let mut schedule = PassSchedule::default();
+        schedule.add_cursor((0, 1), create_finder(0));
+        schedule.add_cursor((15, 1), create_finder(100));
+        assert_eq!(run_round(&mut schedule, 100), [(0, 1), (1, 1)]);
+        assert_eq!(run_round(&mut schedule, 100), [(1, 1), (2, 1)]);
     }
 
     #[test]

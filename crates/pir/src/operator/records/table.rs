@@ -263,6 +263,11 @@ impl RecordTable {
         self.seal_timestamp_ms
     }
 
+    /// Tells whether a large batch would overflow the table, as in a root's backlog.
+    pub fn is_full(&self) -> bool {
+        self.stored_rows.len() + MAX_BATCH_OUTPUT_COUNT > MAX_RECORD_COUNT
+    }
+
     /// Returns the size of the table in memory.
     pub fn byte_count(&self) -> usize {
         let band_byte_count: usize = self.bands.iter().map(Band::byte_count).sum();
