@@ -6,8 +6,6 @@ use super::{BLOCK_ROW_COUNT, BlockSelection, LINE_SIZE, run_vectorized};
 
 /// The selections of one [`RowSlice`].
 pub const SLICE_SUM_COUNT: usize = 8 * LINE_SIZE;
-/// The selections take turns to prefetch this many lines, which memory delivers faster than single ones.
-const PREFETCH_LINE_COUNT: usize = 8;
 const WORD_BIT_COUNT: usize = u64::BITS as usize;
 
 /// Bit `i % 64` of word `i / 64` tells whether selection `i` has the row.
@@ -90,16 +88,9 @@ pub fn slice_selections(selections: &[&[u8]], targets: &[(u16, u16)], slices: &m
                 for (matrices, selections) in
                     (words.iter_mut()).zip(selections.chunks(WORD_BIT_COUNT))
                 {
-                    for (index, (row, selection)) in matrices.iter_mut().zip(selections).enumerate()
-                    {
+                    for (row, selection) in matrices.iter_mut().zip(selections) {
                         let line = &selection.as_chunks::<LINE_SIZE>().0[block_index];
-                        if (block_index + index) % PREFETCH_LINE_COUNT == 0 {
-                            for distance in 1..=PREFETCH_LINE_COUNT {
-                                super::prefetch_line(
-                                    line.as_ptr().wrapping_add(distance * LINE_SIZE),
-                                );
-                            }
-                        }
+                        super::prefetch_line(line.as_ptr().wrapping_add(LINE_SIZE));
                         if let Some(index) = target_indexes.next() {
                             super::prefetch_line(slices.as_ptr().wrapping_add(index).cast());
                         }
