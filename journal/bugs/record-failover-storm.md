@@ -7,7 +7,7 @@
   stream's own answers cross no network, so it named whichever peer was 2.5 epochs behind them in its sweep. The other 3 operators' passes were wasted, and
   the next stream was older still.
 - Fix: each cohort stays at a late peer for a random time. A peer is measured against the other two peers, and the entry gateway adds the delay of its own
-  sweeps to the timeouts. Streams that are far behind are admitted only as fast as they catch up, on at most half of the cores.
+  sweeps to the timeouts. Sweeps use at most half of the cores, and in an overload a stream that is far behind starts only once they keep up.
 - Test: `short_pause_of_a_peer_moves_only_the_cohorts_with_a_shorter_delay` fails without the random time. The storm itself was not reproduced on one
   machine, whose loopback never limits the answers.
 - Cost: after an operator fails, a cohort moves after 0.6 to 1.25 epochs instead of 0.6. Two peers that stall together are named after 5 instead of 2.5.

@@ -141,6 +141,8 @@ fn get_priority(path: &str) -> Priority {
             ("Tables", _)
             | ("Gateway", "GetSegment" | "StreamSegments" | "GetFrame" | "GetLocalBatches"),
         ) => Priority::Sync,
+        // Opening a cohort needs only a core, and a delay fails all of its waits.
+        Some(("Records", "StreamCohortAnswers")) => Priority::Payment,
         // A first payment waits for its proving key, but the responses are large.
         Some(("Records", _) | ("Gateway", "GetProvingKey")) => Priority::Wait,
         _ => Priority::Payment,

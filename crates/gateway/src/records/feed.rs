@@ -14,9 +14,9 @@ use crate::ledger::Ledger;
 /// A new builder starts this many seals before the newest. They end a tick, so that streams can start
 /// while the root is down.
 const REPLAYED_SEAL_COUNT: u64 = 8;
-/// A feed that is further behind skips a chain's blocks, which expires every stream. At the peak they
-/// cover 51 s, which is longer than a stream lasts.
-const MAX_BACKLOG_BLOCK_COUNT: u64 = 512;
+/// A feed that is further behind skips a chain's blocks, which expires its streams. At the peak they cover
+/// 13 s, after which wallets have left a stream anyway.
+const MAX_BACKLOG_BLOCK_COUNT: u64 = 128;
 
 pub(super) fn create_sealed_batch<'a>(decision: &'a Decision, batch: &'a Batch) -> SealedBatch<'a> {
     SealedBatch {

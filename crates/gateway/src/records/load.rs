@@ -3,6 +3,9 @@
 //! A wait lasts long, so one that is admitted in excess delays all others for its whole length. The
 //! limit is therefore derived before anything is late, from the *utilization*: the share of the time in
 //! which passes or connections have work.
+//!
+//! A refused wallet returns further behind, and a failover counts its waits twice for a moment. So the
+//! limit applies only in an *overload*, which starts once the slots have clearly exceeded it for a while.
 
 use std::collections::VecDeque;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -34,9 +37,13 @@ const BACKLOG_PERIOD_COUNT: usize = 24;
 const START_UPDATE_COUNT: usize = 5;
 /// Each of those slots becomes one at each of 4 operators, and the other processes start as many.
 const SLOTS_PER_START: usize = 1 + PEER_COUNT;
-/// A peer accepts cohorts until it exceeds its limit by one part in this many, because entry gateways
-/// have admitted their wallets before it reported that it is full.
-const COHORT_MARGIN_DIVISOR: usize = 8;
+/// The slots are *in excess* above the limit plus one part in this many, which is a utilization of 96%.
+/// A peer accepts cohorts until then, because their wallets were admitted before it was known to be full.
+const MARGIN_DIVISOR: usize = 8;
+/// An overload starts once the slots have been in excess at this many updates of the limit in a row.
+const EXCESS_UPDATE_COUNT: usize = 10;
+/// It ends this many updates after the last refusal, which is longer than a wallet's backoff.
+const OVERLOAD_UPDATE_COUNT: usize = 40;
 /// A timer of an idle runtime can be this late.
 const TIMER_RESOLUTION: Duration = Duration::from_millis(2);
 
@@ -150,9 +157,18 @@ pub struct SlotLoad {
     slot_limit: AtomicUsize,
     /// The slots that wallets may start before the next update of the limit.
     starts: Semaphore,
+    /// The updates until the overload ends, or 0 without one.
+    overload_update_count: AtomicUsize,
+    history: Mutex<UpdateHistory>,
+}
+
+#[derive(Default)]
+struct UpdateHistory {
     /// The permits of `starts` that were taken after each of the last updates, newest first. The first
     /// includes the available ones.
-    start_counts: Mutex<[usize; START_UPDATE_COUNT]>,
+    start_counts: [usize; START_UPDATE_COUNT],
+    /// The last updates in a row at which the slots were in excess.
+    excess_count: usize,
 }
 
 /// Slots that count in a [`SlotLoad`] until they are dropped.
@@ -179,7 +195,8 @@ impl SlotLoad {
             slot_count: AtomicUsize::new(0),
             slot_limit: AtomicUsize::new(0),
             starts: Semaphore::new(0),
-            start_counts: Mutex::default(),
+            overload_update_count: AtomicUsize::new(0),
+            history: Mutex::default(),
         });
         load.update_limit(slot_limit);
         load
@@ -200,7 +217,14 @@ impl SlotLoad {
     /// Sets the limit, and lets further wallets start.
     pub fn update_limit(&self, slot_limit: usize) {
         self.slot_limit.store(slot_limit, Ordering::Relaxed);
-        let mut counts = self.start_counts.lock().expect("no holder panics");
+        let mut history = self.history.lock().expect("no holder panics");
+        history.excess_count = (history.excess_count + 1) * usize::from(self.has_excess());
+        let update_count = match history.excess_count >= EXCESS_UPDATE_COUNT {
+            true => OVERLOAD_UPDATE_COUNT,
+            false => (self.overload_update_count.load(Ordering::Relaxed)).saturating_sub(1),
+        };
+        (self.overload_update_count).store(update_count, Ordering::Relaxed);
+        let counts = &mut history.start_counts;
         // A cancelled request can return permits of an earlier update.
         counts[0] = counts[0].saturating_sub(self.starts.forget_permits(usize::MAX));
         let expected_count = self.slot_count() + SLOTS_PER_START * counts.iter().sum::<usize>();
@@ -209,17 +233,30 @@ impl SlotLoad {
         self.starts.add_permits(counts[0]);
     }
 
+    pub fn is_overloaded(&self) -> bool {
+        self.overload_update_count.load(Ordering::Relaxed) > 0
+    }
+
+    /// Prolongs the overload, because the refused wallet will return.
+    pub fn record_refusal(&self) {
+        (self.overload_update_count).store(OVERLOAD_UPDATE_COUNT, Ordering::Relaxed);
+    }
+
     pub fn is_full(&self) -> bool {
-        self.slot_count() >= self.slot_limit.load(Ordering::Relaxed)
+        self.is_overloaded() && self.slot_count() >= self.slot_limit.load(Ordering::Relaxed)
     }
 
     /// Tells whether the process takes another cohort of an entry gateway.
     pub fn has_cohort_capacity(&self) -> bool {
-        let slot_limit = self.slot_limit.load(Ordering::Relaxed);
-        self.slot_count() < slot_limit + slot_limit / COHORT_MARGIN_DIVISOR
+        !(self.is_overloaded() && self.has_excess())
     }
 
-    /// Returns once a wallet's stream with `slot_count` slots may start.
+    fn has_excess(&self) -> bool {
+        let slot_limit = self.slot_limit.load(Ordering::Relaxed);
+        self.slot_count() >= slot_limit + slot_limit / MARGIN_DIVISOR
+    }
+
+    /// Returns once a wallet's stream with `slot_count` slots may start in an overload.
     pub async fn wait_for_start(&self, slot_count: usize) {
         let permits = self.starts.acquire_many(slot_count as u32).await;
         permits.expect("the semaphore stays open").forget();
@@ -267,17 +304,31 @@ mod tests {
         }
     }
 
-    /// Every process gets the same wallets, so each start becomes 4 slots, 4 steps later, for 30 s.
-    #[test]
-    fn unlimited_demand_fills_most_of_the_capacity_and_never_exceeds_it() {
-        const CAPACITY: usize = 20_000;
+    const CAPACITY: usize = 20_000;
+
+    /// Returns the slots after each step, and the steps with a refusal. Every process gets the wallets of
+    /// `count_arrivals`, so a start becomes 4 slots, 4 steps later, for 30 s. Refused wallets try again
+    /// for 10 s.
+    fn simulate_load(count_arrivals: impl Fn(usize) -> usize) -> (Vec<usize>, Vec<usize>) {
         let mut meter = LoadMeter::new(EPOCH);
         let load = SlotLoad::new(meter.slot_limit());
         let (mut start_counts, mut cohorts) = (VecDeque::from([0; 4]), VecDeque::new());
-        let mut slot_counts = Vec::new();
-        for _ in 0..1200 {
-            let starts = std::iter::from_fn(|| load.wait_for_start(1).now_or_never());
-            start_counts.push_back(starts.count());
+        let (mut slot_counts, mut refusal_steps, mut deadlines) =
+            (Vec::new(), Vec::new(), VecDeque::new());
+        for step in 0..1500 {
+            deadlines.retain(|&deadline| deadline > step);
+            deadlines.extend(std::iter::repeat_n(step + 100, count_arrivals(step)));
+            let starts = std::iter::from_fn(|| match load.is_overloaded() {
+                true => load.wait_for_start(1).now_or_never(),
+                false => Some(()),
+            });
+            let start_count = starts.take(deadlines.len()).count();
+            deadlines.drain(..start_count);
+            if !deadlines.is_empty() {
+                load.record_refusal();
+                refusal_steps.push(step);
+            }
+            start_counts.push_back(start_count);
             cohorts.push_front(load.count_slots(4 * start_counts.pop_front().unwrap()));
             cohorts.truncate(300);
             let slot_count = load.slot_count();
@@ -286,11 +337,28 @@ mod tests {
             load.update_limit(meter.slot_limit());
             slot_counts.push(slot_count);
         }
-        let mean_count = slot_counts[100..].iter().sum::<usize>() / 1100;
+        (slot_counts, refusal_steps)
+    }
+
+    /// 17 wallets in a step fill the capacity.
+    #[test]
+    fn double_load_fills_most_of_the_capacity_and_refusals_end_after_it() {
+        let (slot_counts, refusal_steps) = simulate_load(|step| if step < 1200 { 34 } else { 8 });
+        let mean_count = slot_counts[150..1200].iter().sum::<usize>() / 1050;
         let max_count = slot_counts.into_iter().max().unwrap();
+        let last_step = *refusal_steps.last().unwrap();
         assert!(
-            mean_count >= CAPACITY * 4 / 5 && max_count <= CAPACITY,
-            "mean_count={mean_count} max_count={max_count}"
+            mean_count >= CAPACITY * 4 / 5 && max_count <= CAPACITY * 6 / 5 && last_step < 1400,
+            "mean_count={mean_count} max_count={max_count} last_step={last_step}"
+        );
+    }
+
+    #[test]
+    fn load_within_the_capacity_is_never_refused() {
+        let count_herd = |step| if step == 700 { 2000 } else { 8 };
+        assert_eq!(
+            [simulate_load(|_| 15).1, simulate_load(count_herd).1],
+            [[0; 0]; 2]
         );
     }
 }

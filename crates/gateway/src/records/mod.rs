@@ -250,10 +250,13 @@ impl RecordService {
         }
     }
 
-    /// Refuses a wallet's query beyond the limit on slots, so that the running ones stay on time. One
-    /// that is far behind them counts several times, and needs earlier such queries to have caught up.
+    /// In an overload, refuses a wallet's query beyond the limit, so that the running ones stay on time.
+    /// One that is far behind them counts several times, and needs earlier such queries to have caught up.
     async fn admit_stream(&self, position: u64, slot_count: usize) -> Result<(), ApiError> {
         let (load, epoch) = (&self.passes.load, self.state.epoch);
+        if !load.is_overloaded() {
+            return Ok(());
+        }
         let [own_bytes, live_bytes] = [position, self.passes.progress().answered_position]
             .map(|position| self.state.read_ledger().count_table_bytes(position));
         let weight = 1 + own_bytes.saturating_sub(live_bytes) / CATCH_UP_BYTE_COUNT;
@@ -265,6 +268,7 @@ impl RecordService {
     }
 
     fn refuse_load(&self) -> ApiError {
+        self.passes.load.record_refusal();
         self.count_refusal("load");
         let detail =
             "the gateway has as many streams of records as its cores can serve on time".into();

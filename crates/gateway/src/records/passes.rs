@@ -203,7 +203,8 @@ async fn dispatch_passes(
                 }
             };
             let scheduler = scheduler.clone();
-            passes.spawn(async move { scheduler.run_task(Priority::Wait, run).await });
+            // Other tasks can hold every permit while they wait for ingest, and this loop bounds the passes.
+            passes.spawn(async move { scheduler.run_task(Priority::Payment, run).await });
         }
         let table_end = ledger.get_table_end();
         let answered_position = schedule.get_answered_position(table_end);
@@ -265,4 +266,64 @@ fn run_pass(
         (!is_last).then_some(cursor)
     });
     cursors.collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+    use shardnote_pir::CohortRequest;
+    use shardnote_pir::messages::SealedKey;
+    use shardnote_pir::operator::records::{SealedBatch, TableBuilder};
+    use shardnote_pir::testing::{IndexedBatch, SyntheticChains, create_output};
+    use shardnote_protocol::chain::ShardId;
+    use shardnote_protocol::network::{NETWORK_FILE_VERSION, Network};
+    use shardnote_protocol::operator::OperatorKey;
+    use shardnote_protocol::testing::TestNetwork;
+
+    use super::*;
+    use crate::process::WorkerContext;
+    use crate::records::RecordService;
+
+    #[tokio::test]
+    async fn pass_runs_while_other_tasks_hold_every_permit_for_waits() {
+        let network = Network {
+            format_version: NETWORK_FILE_VERSION,
+            gateways: Vec::new(),
+            operators: Vec::new(),
+            nodes: Vec::new(),
+            key_changes: Vec::new(),
+            genesis: TestNetwork::new(1, 1, 1).genesis,
+        };
+        let (key, workers) = (OperatorKey::from_seed(&[1; 32]), WorkerContext::default());
+        let (options, mut tasks) = (Default::default(), JoinSet::new());
+        let service = RecordService::new(&network, &key, &options, &workers, None, &mut tasks);
+        let mut permits = Vec::new();
+        while let Some(permit) = (workers.scheduler.acquire_permit(Priority::Wait)).now_or_never() {
+            permits.push(permit);
+            tokio::task::yield_now().await;
+        }
+        let batch = IndexedBatch::new(vec![create_output(None, &mut rand::rng())]);
+        let seal = SyntheticChains::default().build_seal(1, &[(ShardId(0), &batch)]);
+        let batches = seal.decisions.iter().map(|decision| SealedBatch {
+            decision,
+            outputs: &batch.outputs,
+            lookup_keys: &batch.lookup_keys,
+            tree: Some(&batch.tree),
+        });
+        let seal = TableBuilder::new(1000).append_seal(&seal.header, &[], batches);
+        service.state.append_seal(seal.unwrap(), None);
+        let sealed_key = SealedKey {
+            operator_key: key.encryption_key().0,
+            encapsulated_key: [9; 32],
+        };
+        let request = CohortRequest {
+            slot_count: 1,
+            queries: vec![(0, sealed_key)],
+        };
+        let shares = service.identity.open_cohort(&request).unwrap();
+        let mut answers = (service.passes.stream_answers(shares))
+            .filter_map(|message| std::future::ready(message.unwrap()));
+        let answer = answers.next().await;
+        assert_eq!(answer.map(|answer| answer.end_position()), Some(1));
+    }
 }

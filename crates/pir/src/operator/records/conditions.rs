@@ -281,7 +281,12 @@ impl PeerConditions {
             )
         });
         let (worst, index) = conditions.zip(0..).max().expect("a query has peers");
-        if worst.justifies_move_to(self.get_spare_condition(peers)) {
+        // A full peer is on time, and soon has room again.
+        let (spare, own) = (
+            self.get_spare_condition(peers),
+            self.get_condition(&peers[index]),
+        );
+        if worst.justifies_move_to(spare) && (spare < Condition::Late || own >= spare) {
             Admission::ReplacePeer(index)
         } else if worst < Condition::Down {
             Admission::Start
@@ -422,6 +427,12 @@ mod tests {
             ([Down, Slow, Slow, Late], None, Admission::ReplacePeer(0)),
             ([Down, Slow, Slow, Down], None, Admission::WaitForPeer(0)),
             ([Slow, Slow, Slow, Down], Some(2), Admission::WaitForPeer(2)),
+            ([Slow, Slow, Slow, Late], Some(2), Admission::WaitForPeer(2)),
+            (
+                [Slow, Slow, Slow, Recovering],
+                Some(2),
+                Admission::ReplacePeer(2),
+            ),
             ([Down; 4], None, Admission::WaitForNetwork),
         ] {
             let operators = (0..).zip(conditions).map(|(index, condition)| {
