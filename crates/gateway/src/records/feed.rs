@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use shardnote_pir::operator::records::{SealedBatch, TableBuilder, is_batch_omitted};
+use shardnote_pir::operator::records::{BatchOutputs, SealedBatch, TableBuilder, is_batch_omitted};
 use shardnote_protocol::chain::{ChainId, ShardId};
 use shardnote_protocol::settlement::Decision;
 use tokio::task::spawn_blocking;
@@ -18,12 +18,14 @@ const REPLAYED_SEAL_COUNT: u64 = 8;
 /// 13 s, after which wallets have left a stream anyway.
 const MAX_BACKLOG_BLOCK_COUNT: u64 = 128;
 
-pub(super) fn create_sealed_batch<'a>(decision: &'a Decision, batch: &'a Batch) -> SealedBatch<'a> {
-    SealedBatch {
-        decision,
-        outputs: &batch.outputs,
-        lookup_keys: &batch.lookup_keys,
-        tree: (!batch.outputs.is_empty()).then(|| batch.tree()),
+impl BatchOutputs for Batch {
+    fn to_sealed<'a>(&'a self, decision: &'a Decision) -> SealedBatch<'a> {
+        SealedBatch {
+            decision,
+            outputs: &self.outputs,
+            lookup_keys: &self.lookup_keys,
+            tree: (!self.outputs.is_empty()).then(|| self.tree()),
+        }
     }
 }
 
@@ -43,11 +45,15 @@ pub(super) async fn follow_seals(ledger: Arc<Ledger>, state: Arc<RecordState>) -
             let (state, arrival_time) =
                 (state.clone(), ledger.get_arrival_time(ChainId::Root, epoch));
             let append_seal = move || {
-                let batches = (seal.batches.iter())
-                    .map(|(decision, batch)| create_sealed_batch(decision, batch));
+                let batches =
+                    (seal.batches.iter()).map(|(decision, batch)| batch.to_sealed(decision));
                 let (header, statuses) = (&seal.status.proof.header, &seal.status.shards);
-                (state.lock_tails())
-                    .append_seal(header, seal.batches.iter().map(|(decision, _)| *decision));
+                (state.lock_tails()).append_seal(
+                    header,
+                    seal.batches
+                        .iter()
+                        .map(|(decision, batch)| (*decision, batch.clone() as _)),
+                );
                 if let Some(seal) = builder.append_seal(header, statuses, batches) {
                     state.append_seal(seal, arrival_time);
                 }
@@ -78,7 +84,13 @@ pub(super) async fn follow_shard(
         let append_blocks = move || {
             // After a block that cannot be read, streams start at the next one.
             for proof in heights.flat_map(|height| ledger.read_header_proof(chain, height)) {
-                (state.lock_tails()).append_shard_block(&proof.header, state.measure_age());
+                let batch =
+                    (proof.header.batch_header()).and_then(|batch| ledger.read_batch(batch).ok());
+                (state.lock_tails()).append_shard_block(
+                    &proof.header,
+                    batch.map(|batch| batch as _),
+                    state.measure_age(),
+                );
                 state.write_ledger().append_shard_block(proof);
             }
         };

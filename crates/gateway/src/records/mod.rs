@@ -177,14 +177,7 @@ impl RecordService {
         tasks: &mut JoinSet<Task>,
         chains: &mut ChainStarter,
     ) -> Self {
-        let service = Self::new(
-            network,
-            operator_key,
-            client_options,
-            workers,
-            Some(ledger.clone()),
-            tasks,
-        );
+        let service = Self::new(network, operator_key, client_options, workers, tasks);
         tasks.spawn(feed::follow_seals(ledger.clone(), service.state.clone()));
         let (ledger, state) = (ledger.clone(), service.state.clone());
         chains.add_following_part(move |chain| match chain {
@@ -203,7 +196,6 @@ impl RecordService {
         operator_key: &OperatorKey,
         client_options: &ClientOptions,
         workers: &WorkerContext,
-        ledger: Option<Arc<Ledger>>,
         tasks: &mut JoinSet<Task>,
     ) -> Self {
         let genesis = &network.genesis;
@@ -240,7 +232,7 @@ impl RecordService {
         let read_size = move || gauge_state.read_ledger().count_table_bytes(0) as u64;
         Self {
             _table_gauge: CacheGauge::register("record_tables", read_size),
-            tail: TailService::start(state.clone(), ledger, peers.clone(), scheduler, tasks),
+            tail: TailService::start(state.clone(), peers.clone(), scheduler, tasks),
             state,
             identity: Arc::new(OperatorIdentity::new(*genesis.id(), operator_key.clone())),
             passes,

@@ -10,27 +10,21 @@ use shardnote_api::proto::Payload;
 use shardnote_api::server::{Priority, Scheduler};
 use shardnote_health::CacheGauge;
 use shardnote_pir::operator::OperatorIdentity;
-use shardnote_pir::operator::records::{
-    TableLeaf, TailAnswerer, TailBatch, TailLeaf, TailSource, TailWaits,
-};
-use shardnote_pir::{RecordReply, RecordRequest, TailAnswers, TailRange, TailRequest};
+use shardnote_pir::operator::records::{TailAnswerer, TailBatch, TailWaits};
+use shardnote_pir::{RecordReply, RecordRequest, TailAnswers, TailRequest};
 use shardnote_protocol::encoding::decode;
 use tokio::task::JoinSet;
 use tokio::time::{MissedTickBehavior, interval};
 
-use super::feed::create_sealed_batch;
 use super::peers::CohortPeers;
 use super::{RecordState, Task};
 use crate::GatewayError;
-use crate::ledger::Ledger;
 use crate::tables::convert_error;
 
 const ANSWER_TAIL_METHOD: &str = "/shardnote.v1.Records/AnswerTail";
 
 pub(super) struct TailService {
     state: Arc<RecordState>,
-    /// `None` in a measurement, whose seals are synthetic.
-    ledger: Option<Arc<Ledger>>,
     peers: Arc<CohortPeers>,
     scheduler: Arc<Scheduler>,
     answerer: Arc<TailAnswerer>,
@@ -39,22 +33,9 @@ pub(super) struct TailService {
     route_seed: u64,
 }
 
-impl TailSource for TailService {
-    fn list_leaves(&self, range: &TailRange) -> Option<Vec<TailLeaf>> {
-        self.state.lock_tails().list_leaves(range)
-    }
-
-    fn read_leaf(&self, leaf: &TailLeaf) -> Option<TableLeaf> {
-        let batch = (self.ledger.as_ref()?.read_batch(leaf.decision.batch)).ok()?;
-        let batch = create_sealed_batch(&leaf.decision, &batch);
-        Some(TableLeaf::new(&batch, leaf.epoch, leaf.position))
-    }
-}
-
 impl TailService {
     pub fn start(
         state: Arc<RecordState>,
-        ledger: Option<Arc<Ledger>>,
         peers: Arc<CohortPeers>,
         scheduler: Arc<Scheduler>,
         tasks: &mut JoinSet<Task>,
@@ -62,7 +43,6 @@ impl TailService {
         let answerer = Arc::new(TailAnswerer::default());
         let service = Arc::new(Self {
             state,
-            ledger,
             peers,
             scheduler,
             answerer: answerer.clone(),
@@ -140,7 +120,8 @@ impl TailService {
     ) -> Result<Payload, ApiError> {
         let (slot_count, service) = (request.count_slots().map_err(convert_error)?, self.clone());
         let answer = move || {
-            let pass = || (service.answerer).answer_request(&identity, &request, &*service);
+            let pass =
+                || (service.answerer).answer_request(&identity, &request, &service.state.tails);
             let answers = (service.state.metrics.tail_passes).measure_pass(slot_count, pass);
             Ok(Payload::from_value(&answers.map_err(convert_error)?))
         };
@@ -151,6 +132,7 @@ impl TailService {
     }
 
     /// A round does not wait for the batches of the last one, so a slow peer delays only its own streams.
+    /// A stream is in one batch at a time, which bounds the queue.
     async fn run_rounds(self: Arc<Self>) -> Task {
         let (state, mut batches) = (&self.state, JoinSet::new());
         let mut timer =
@@ -171,7 +153,7 @@ impl TailService {
     async fn run_batch(self: Arc<Self>, batch: Arc<TailBatch>) -> Result<(), GatewayError> {
         let (service, own_batch) = (self.clone(), batch.clone());
         let compute_answers = move || {
-            let pass = || own_batch.compute_answers(&service.answerer, &*service);
+            let pass = || own_batch.compute_answers(&service.answerer, &service.state.tails);
             (service.state.metrics.tail_passes).measure_pass(own_batch.slot_count(), pass)
         };
         let (requests, route) = (batch.create_requests(), batch.derive_route(self.route_seed));

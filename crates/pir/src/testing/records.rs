@@ -1,6 +1,10 @@
 //! Streams of records from operators in memory, and chains of synthetic headers to feed them.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, Mutex},
+    time::Duration,
+};
 
 use shardnote_protocol::{
     certificate::{Certificate, HeaderProof},
@@ -20,11 +24,11 @@ use shardnote_protocol::{
 
 use super::{Fault, MemoryOperators};
 use crate::{
-    GatewayProgress, RecordReader, RecordReply, RecordRequest, TableAnswer, TailRange,
+    GatewayProgress, RecordReader, RecordReply, RecordRequest, TableAnswer,
     operator::records::{
-        CheckpointStream, Cohort, CohortShares, CohortSources, MemberReply, PeerConditions,
-        PeerTracker, RecentLedger, SealedBatch, TableBuilder, TableLeaf, TailAnswerer, TailLeaf,
-        TailLedger, TailSource, TailWait, TailWaits, answer_cohorts,
+        BatchOutputs, CheckpointStream, Cohort, CohortShares, CohortSources, MemberReply,
+        PeerConditions, PeerTracker, RecentLedger, SealedBatch, TableBuilder, TailAnswerer,
+        TailLedger, TailWait, TailWaits, answer_cohorts,
     },
 };
 
@@ -34,9 +38,7 @@ pub struct MemoryRecords {
     pub ledger: RecentLedger,
     /// That of new cohorts.
     pub move_delay: Duration,
-    tails: TailLedger,
-    /// By shard and index.
-    batches: BTreeMap<(ShardId, u64), IndexedBatch>,
+    tails: Mutex<TailLedger>,
     /// One for each operator, because each opens its own keys.
     answerers: [TailAnswerer; 8],
     epoch: Duration,
@@ -107,7 +109,9 @@ impl IndexedBatch {
             outputs,
         }
     }
+}
 
+impl BatchOutputs for IndexedBatch {
     fn to_sealed<'a>(&'a self, decision: &'a Decision) -> SealedBatch<'a> {
         SealedBatch {
             decision,
@@ -118,30 +122,13 @@ impl IndexedBatch {
     }
 }
 
-impl TailSource for MemoryRecords {
-    fn list_leaves(&self, range: &TailRange) -> Option<Vec<TailLeaf>> {
-        self.tails.list_leaves(range)
-    }
-
-    fn read_leaf(&self, leaf: &TailLeaf) -> Option<TableLeaf> {
-        let header = leaf.decision.batch;
-        let batch = self.batches.get(&(header.source_shard, header.index))?;
-        Some(TableLeaf::new(
-            &batch.to_sealed(&leaf.decision),
-            leaf.epoch,
-            leaf.position,
-        ))
-    }
-}
-
 impl MemoryRecords {
     pub fn new(epoch_ms: u64) -> Self {
         Self {
             builder: TableBuilder::new(epoch_ms),
             ledger: RecentLedger::new(epoch_ms),
             move_delay: Duration::ZERO,
-            tails: TailLedger::new(Duration::from_millis(epoch_ms)),
-            batches: BTreeMap::new(),
+            tails: TailLedger::new(Duration::from_millis(epoch_ms)).into(),
             answerers: Default::default(),
             epoch: Duration::from_millis(epoch_ms),
             time: Duration::ZERO,
@@ -150,10 +137,12 @@ impl MemoryRecords {
 
     /// Appends the next block of a shard, with its `batch`.
     pub fn append_shard_block(&mut self, proof: HeaderProof, batch: Option<IndexedBatch>) {
-        if let Some((header, batch)) = proof.header.batch_header().zip(batch) {
-            (self.batches).insert((header.source_shard, header.index), batch);
-        }
-        self.tails.append_shard_block(&proof.header, self.time);
+        let outputs = batch.map(|batch| Arc::new(batch) as _);
+        (self.tails.get_mut().expect("no holder panics")).append_shard_block(
+            &proof.header,
+            outputs,
+            self.time,
+        );
         self.ledger.append_shard_block(proof);
     }
 
@@ -164,13 +153,11 @@ impl MemoryRecords {
         statuses: &[ShardStatus],
         batches: impl ExactSizeIterator<Item = (&'a Decision, &'a IndexedBatch)>,
     ) {
-        let batches = Vec::from_iter(batches.map(|(decision, batch)| {
-            let key = (decision.batch.source_shard, decision.batch.index);
-            self.batches.entry(key).or_insert_with(|| batch.clone());
-            batch.to_sealed(decision)
-        }));
-        (self.tails).append_seal(header, batches.iter().map(|batch| *batch.decision));
-        let batches = batches.into_iter();
+        let batches = Vec::from_iter(batches);
+        let outputs =
+            (batches.iter()).map(|&(decision, batch)| (*decision, Arc::new(batch.clone()) as _));
+        (self.tails.get_mut().expect("no holder panics")).append_seal(header, outputs);
+        let batches = (batches.into_iter()).map(|(decision, batch)| batch.to_sealed(decision));
         if let Some(seal) = self.builder.append_seal(header, statuses, batches) {
             let now = Duration::from_millis(header.context.timestamp_ms);
             self.ledger.append_seal(seal, now);
@@ -345,14 +332,16 @@ impl MemoryCohort {
         operators: &MemoryOperators,
         conditions: &PeerConditions,
     ) {
-        let plans = records.tails.plan_shards(&records.ledger, records.time);
+        let plans = (records.tails.get_mut().expect("no holder panics"))
+            .plan_shards(&records.ledger, records.time);
         for batch in self.tail_waits.start_round(&plans, records.time) {
             let peer_answers = batch.create_requests().map(|(key, request)| {
                 let mut identities = operators.identities().iter().enumerate();
                 let (index, identity) = (identities
                     .find(|(_, identity)| identity.public_key() == key))
                 .expect("the request names an operator");
-                let answers = records.answerers[index].answer_request(identity, &request, records);
+                let answers =
+                    records.answerers[index].answer_request(identity, &request, &records.tails);
                 let mut answers = answers.expect("the request is valid");
                 let fault = operators.get_fault(index);
                 if fault == Some(Fault::Unreachable) || self.operator_without_tail == Some(index) {
@@ -361,7 +350,8 @@ impl MemoryCohort {
                 (answers.iter_mut().flatten()).for_each(|answer| apply_fault(fault, answer));
                 answers
             });
-            let own_answers = batch.compute_answers(&records.answerers[self.entry_index], records);
+            let own_answers =
+                batch.compute_answers(&records.answerers[self.entry_index], &records.tails);
             batch.deliver_answers(
                 own_answers,
                 peer_answers,

@@ -79,8 +79,8 @@ impl World {
     fn seal_batches(&mut self, delay_ms: u64, batches: &[IndexedBatch]) {
         let shards = [ShardId(0), HOME_SHARD].into_iter().cycle();
         let seal = (self.chains).build_seal(delay_ms, &Vec::from_iter(shards.zip(batches)));
-        for proof in seal.shard_blocks {
-            self.records.append_shard_block(proof, None);
+        for (proof, batch) in seal.shard_blocks.into_iter().zip(batches) {
+            self.records.append_shard_block(proof, Some(batch.clone()));
         }
         (self.records).append_seal(&seal.header, &[], seal.decisions.iter().zip(batches));
     }

@@ -151,7 +151,7 @@ fn start_operators(
             metrics,
             ..WorkerContext::default()
         };
-        let service = RecordService::new(&network, key, options, &workers, None, &mut tasks);
+        let service = RecordService::new(&network, key, options, &workers, &mut tasks);
         let (state, (sender, seals)) = (service.state.clone(), mpsc::channel());
         let get_lag = move |seal_index| {
             LAG * u32::from(

@@ -31,9 +31,9 @@ pub use self::{
     },
     recent::RecentLedger,
     shares::{CohortShares, MAX_COHORT_SLOT_COUNT, answer_cohorts},
-    table::{RecordTable, TableLeaf},
+    table::RecordTable,
     tail::{
-        TailAnswerer, TailBatch, TailLeaf, TailLedger, TailPlan, TailSource, TailWait, TailWaits,
+        BatchOutputs, TailAnswerer, TailBatch, TailLeaf, TailLedger, TailPlan, TailWait, TailWaits,
     },
     ticks::{PreparedSeal, SealedBatch, TableBuilder, is_batch_omitted},
 };

@@ -51,8 +51,8 @@ pub struct RecordTable {
 }
 
 /// A leaf of the receipt tree after the work that does not depend on its table.
-pub struct TableLeaf {
-    pub(super) hash: FieldElement,
+pub(super) struct TableLeaf {
+    pub hash: FieldElement,
     position: u64,
     entries: Vec<Entry>,
     /// The levels of the batch tree, up to the first that has one node.

@@ -1,5 +1,9 @@
 //! Rules RECORD-9 and RECORD-10, on operators in memory.
 
+use std::sync::Arc;
+
+use shardnote_pir::{TailRange, operator::records::TailLedger};
+
 use super::*;
 
 const STEP_MS: u64 = 100;
@@ -175,6 +179,34 @@ fn stream_from_before_the_kept_ticks_states_one_gap_and_continues() {
     assert_eq!((delivery.gap_count, delivery.last_reply), (1, None));
 }
 
+/// The ledger alone holds the batches, so they outlive every cache of the process.
+#[test]
+fn ledger_holds_the_batches_of_its_ticks_and_no_others() {
+    let (mut world, mut ledger) = (
+        World::new(8),
+        TailLedger::new(Duration::from_millis(EPOCH_MS)),
+    );
+    let batch = Arc::new(world.create_batch(2));
+    for second in 0..100 {
+        world.chains.stall_root(EPOCH_MS);
+        let proof = world.chains.build_shard_block(HOME_SHARD, Some(&batch));
+        ledger.append_shard_block(
+            &proof.header,
+            Some(batch.clone()),
+            Duration::from_secs(second),
+        );
+    }
+    assert_eq!(Arc::strong_count(&batch) - 1, 72);
+    let has_leaf = |position| {
+        let range = TailRange {
+            shard: Some(HOME_SHARD),
+            positions: position..position + 1,
+        };
+        ledger.list_leaves(&range).is_some()
+    };
+    assert_eq!([27, 28, 99].map(has_leaf), [false, true, true]);
+}
+
 #[test]
 fn table_of_the_local_tree_is_refused_as_one_of_the_receipt_tree() {
     let mut world = World::new(5);
@@ -219,13 +251,13 @@ fn late_backlog_of_another_shard_costs_a_wait_one_empty_table() {
     assert_eq!(wait.reader.next_position(), 13);
 }
 
-/// One entry gateway and its peers serve `SHARDNOTE_WAIT_COUNT` waits on one thread, while each of 64
+/// One entry gateway and its peers serve `SHARDNOTE_WAIT_COUNT` waits, at most 512, on one thread, while each of 64
 /// stalled shards saves 625 outputs in a second. It excludes the transport.
 #[test]
 #[ignore = "measurement"]
 fn measure_tail_cost() {
     let wait_count =
-        std::env::var("SHARDNOTE_WAIT_COUNT").map_or(6000, |text| text.parse().unwrap());
+        std::env::var("SHARDNOTE_WAIT_COUNT").map_or(512, |text| text.parse().unwrap());
     let mut world = World::new(7);
     let requests = Vec::from_iter((0..wait_count).map(|index: usize| {
         let reader = world.chains.create_reader(ShardId(index as u8 % 64));

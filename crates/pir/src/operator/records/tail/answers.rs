@@ -1,40 +1,31 @@
 //! Computes one operator's answers from tail tables.
 
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
 use quick_cache::{Weighter, sync::Cache};
 use shardnote_protocol::digest::Digest;
 
-use super::ledger::TailLeaf;
+use super::ledger::{TailLeaf, TailLedger};
 use crate::{
     messages::{PublicKeyBytes, SealedKey},
     operator::{
         OperatorIdentity, Result,
         records::{
             shares::{CohortShares, answer_cohorts},
-            table::{RecordTable, TableLeaf},
+            table::RecordTable,
         },
     },
     query_key::QueryKey,
     records::messages::{TableAnswer, TailAnswers, TailRange, TailRequest},
 };
 
-/// 4 s of all shards at the peak. An evicted table is built again.
-const MAX_TABLE_BYTE_COUNT: u64 = 128 << 20;
+/// Over 8 s of all shards at the peak. An evicted table is built again.
+const MAX_TABLE_BYTE_COUNT: u64 = 256 << 20;
 /// The memory of a table without its rows.
 const EMPTY_TABLE_BYTE_COUNT: u64 = 8 << 10;
 const EXPECTED_TABLE_COUNT: usize = 1024;
 /// A call repeats the keys of the previous one, and opening a key costs as much as 20 answers.
 const MAX_KEY_COUNT: usize = 1 << 18;
-
-/// What tail tables are built from.
-pub trait TailSource {
-    /// See [`super::TailLedger::list_leaves`].
-    fn list_leaves(&self, range: &TailRange) -> Option<Vec<TailLeaf>>;
-
-    /// Returns `None` if the batch of `leaf` cannot be read. It may block.
-    fn read_leaf(&self, leaf: &TailLeaf) -> Option<TableLeaf>;
-}
 
 pub struct TailAnswerer {
     /// By the digest of their leaves.
@@ -78,12 +69,12 @@ impl TailAnswerer {
         self.tables.weight()
     }
 
-    /// Returns a peer's answers to `request`, or an error if that is malformed. It may block.
+    /// Returns a peer's answers to `request`, or an error if that is malformed.
     pub fn answer_request(
         &self,
         identity: &OperatorIdentity,
         request: &TailRequest,
-        source: &impl TailSource,
+        ledger: &Mutex<TailLedger>,
     ) -> Result<TailAnswers> {
         request.count_slots()?;
         let open_key = |key: &SealedKey| {
@@ -96,23 +87,26 @@ impl TailAnswerer {
             |(range, keys)| {
                 let keys = keys.iter().map(|key| (0, open_key(key)));
                 let shares = CohortShares::from_keys(request.slot_count.into(), keys);
-                self.answer_shares(range, &shares, source)
+                self.answer_shares(range, &shares, ledger)
             },
         )))
     }
 
-    /// Returns `None` if `source` lacks a batch of `range`.
+    /// Returns `None` if `ledger` lacks a batch of `range`.
     pub(super) fn answer_shares(
         &self,
         range: &TailRange,
         shares: &CohortShares,
-        source: &impl TailSource,
+        ledger: &Mutex<TailLedger>,
     ) -> Option<TableAnswer> {
-        let leaves = source.list_leaves(range)?;
-        let digest = Digest::from_value("shardnote 4 tail table", &(range, &leaves));
+        let leaves = ledger
+            .lock()
+            .expect("no holder panics")
+            .list_leaves(range)?;
+        let decisions = Vec::from_iter(leaves.iter().map(|leaf| (&leaf.decision, leaf.epoch)));
+        let digest = Digest::from_value("shardnote 4 tail table", &(range, decisions));
         let build_table = || {
-            let table_leaves = leaves.iter().map(|leaf| source.read_leaf(leaf));
-            let table_leaves: Vec<_> = table_leaves.collect::<Option<_>>().ok_or(())?;
+            let table_leaves = Vec::from_iter(leaves.iter().map(TailLeaf::to_table_leaf));
             let table = RecordTable::from_tail(&table_leaves, range.shard.is_some(), digest);
             Ok::<_, ()>(Arc::new(table))
         };

@@ -1,12 +1,13 @@
-//! The headers of the recent batches of both trees, and the ranges of them that waits need.
+//! The recent batches of both trees, and the ranges of them that waits need. It holds the batches
+//! themselves, so that no stream makes the process read anything from ingest.
 
 use std::{
     collections::{BTreeMap, VecDeque},
     ops::Range,
+    sync::Arc,
     time::Duration,
 };
 
-use borsh::BorshSerialize;
 use shardnote_protocol::{
     chain::ShardId,
     header::Header,
@@ -14,7 +15,11 @@ use shardnote_protocol::{
 };
 
 use crate::{
-    operator::records::{recent::RecentLedger, table::MAX_RECORD_COUNT},
+    operator::records::{
+        recent::RecentLedger,
+        table::{MAX_RECORD_COUNT, TableLeaf},
+        ticks::SealedBatch,
+    },
     records::messages::{MAX_TAIL_LEAF_COUNT, TailRange},
 };
 
@@ -32,17 +37,28 @@ const STALL_EPOCH_PERCENTAGE: u32 = 125;
 const MAX_TICK_COUNT: usize = 64;
 /// The ticks have at most half of the leaves that peers and wallets keep.
 const MAX_TICK_LEAF_COUNT: u64 = MAX_TAIL_LEAF_COUNT / 2 / MAX_TICK_COUNT as u64;
-/// 25 s at the peak, which is longer than the tables of the seals are kept.
-const MAX_RECEIPT_LEAF_COUNT: u64 = 1 << 14;
+/// A process keeps this many more ticks than it names, because other entry gateways may be behind it.
+const SPARE_TICK_COUNT: usize = 8;
+/// A tick that the tables of the seals list is dropped this many epochs after its start.
+const LISTED_EPOCH_COUNT: u32 = 8;
+/// The newest leaves of the receipt tree are kept up to both limits, which are 6.5 s at the peak.
+const MAX_RECEIPT_LEAF_COUNT: usize = 1 << 14;
+const MAX_RECEIPT_OUTPUT_COUNT: usize = 1 << 18;
+
+/// The outputs of a batch in a follower's memory.
+pub trait BatchOutputs: Send + Sync {
+    fn to_sealed<'a>(&'a self, decision: &'a Decision) -> SealedBatch<'a>;
+}
 
 /// A batch at `position` of either tree.
-#[derive(Clone, Copy, BorshSerialize)]
+#[derive(Clone)]
 pub struct TailLeaf {
     /// In a local tree, its mask accepts every shard.
-    pub decision: Decision,
+    pub(super) decision: Decision,
     /// The epoch of `decision`, or 0 in a local tree.
-    pub epoch: u64,
-    pub position: u64,
+    pub(super) epoch: u64,
+    position: u64,
+    outputs: Arc<dyn BatchOutputs>,
 }
 
 /// Times count from any fixed instant.
@@ -65,7 +81,10 @@ pub struct TailPlan {
 
 /// The newest consecutive leaves of a tree.
 #[derive(Default)]
-struct LeafWindow(VecDeque<TailLeaf>);
+struct LeafWindow {
+    leaves: VecDeque<TailLeaf>,
+    output_count: usize,
+}
 
 #[derive(Default)]
 struct ShardTail {
@@ -95,26 +114,51 @@ impl TailLeaf {
     fn output_count(&self) -> usize {
         self.decision.batch.contents.output_count as usize
     }
+
+    pub(super) fn to_table_leaf(&self) -> TableLeaf {
+        TableLeaf::new(
+            &self.outputs.to_sealed(&self.decision),
+            self.epoch,
+            self.position,
+        )
+    }
+}
+
+impl ShardTail {
+    /// Drops the oldest tick with its batches for as long as `is_excess` holds for it and the tick count.
+    fn drop_ticks(&mut self, is_excess: impl Fn(&Tick, usize) -> bool) {
+        while let Some(tick) = (self.ticks.front()).filter(|tick| is_excess(tick, self.ticks.len()))
+        {
+            (self.leaves).drop_leaves(|_, leaf| leaf.position < tick.positions.end);
+            self.ticks.pop_front();
+        }
+    }
 }
 
 impl LeafWindow {
-    fn append_leaf(&mut self, leaf: TailLeaf, max_leaf_count: u64) {
-        if (self.0.back()).is_some_and(|last| last.position + 1 != leaf.position) {
-            self.0.clear();
+    fn append_leaf(&mut self, leaf: TailLeaf) {
+        if (self.leaves.back()).is_some_and(|last| last.position + 1 != leaf.position) {
+            *self = Self::default();
         }
-        if self.0.len() as u64 == max_leaf_count {
-            self.0.pop_front();
+        self.output_count += leaf.output_count();
+        self.leaves.push_back(leaf);
+    }
+
+    /// Drops the oldest leaf for as long as `is_excess` holds for the window and that leaf.
+    fn drop_leaves(&mut self, is_excess: impl Fn(&Self, &TailLeaf) -> bool) {
+        while let Some(leaf) = self.leaves.front().filter(|leaf| is_excess(self, leaf)) {
+            self.output_count -= leaf.output_count();
+            self.leaves.pop_front();
         }
-        self.0.push_back(leaf);
     }
 
     /// Returns `None` unless it has all leaves at `positions`.
     fn list_leaves(&self, positions: &Range<u64>) -> Option<impl Iterator<Item = &TailLeaf>> {
-        let first_position = self.0.front()?.position;
+        let first_position = self.leaves.front()?.position;
         let start = positions.start.checked_sub(first_position)?;
         let end = positions.end.checked_sub(first_position)?;
-        (start < end && end <= self.0.len() as u64)
-            .then(|| self.0.range(start as usize..end as usize))
+        (start < end && end <= self.leaves.len() as u64)
+            .then(|| self.leaves.range(start as usize..end as usize))
     }
 
     /// Divides `positions` of the receipt tree into ranges that fit one table each.
@@ -146,31 +190,45 @@ impl TailLedger {
         }
     }
 
-    /// Appends the root block with `header`, which has `decisions`.
+    /// Appends the root block with `header`, which decides `batches`.
     pub fn append_seal(
         &mut self,
         header: &Header,
-        decisions: impl ExactSizeIterator<Item = Decision>,
+        batches: impl ExactSizeIterator<Item = (Decision, Arc<dyn BatchOutputs>)>,
     ) {
         let leaf_count = header.seal().map_or(0, |seal| seal.leaf_count);
-        let first_position = leaf_count.saturating_sub(decisions.len() as u64);
-        for (decision, position) in decisions.zip(first_position..) {
+        let first_position = leaf_count.saturating_sub(batches.len() as u64);
+        for ((decision, outputs), position) in batches.zip(first_position..) {
             let leaf = TailLeaf {
                 decision,
                 epoch: header.height,
                 position,
+                outputs,
             };
-            (self.receipt_leaves).append_leaf(leaf, MAX_RECEIPT_LEAF_COUNT);
+            self.receipt_leaves.append_leaf(leaf);
         }
+        self.receipt_leaves.drop_leaves(|window, _| {
+            window.leaves.len() > MAX_RECEIPT_LEAF_COUNT
+                || window.output_count > MAX_RECEIPT_OUTPUT_COUNT
+        });
     }
 
-    /// Appends a block of a shard, which has arrived at `now`. A gap drops the shard's earlier batches.
-    pub fn append_shard_block(&mut self, header: &Header, now: Duration) {
+    /// Appends a block of a shard, which has arrived at `now`, with the `outputs` of its batch. A gap or
+    /// missing `outputs` drop the shard's earlier batches.
+    pub fn append_shard_block(
+        &mut self,
+        header: &Header,
+        outputs: Option<Arc<dyn BatchOutputs>>,
+        now: Duration,
+    ) {
         let Some((shard, summary)) = header.shard_summary() else {
             return;
         };
         let (tail, batch) = (self.shards.entry(shard).or_default(), header.batch_header());
-        if tail.batch_count != batch.map_or(summary.batch_count, |batch| batch.index) {
+        let batch = batch.zip(outputs);
+        if tail.batch_count
+            != (batch.as_ref()).map_or(summary.batch_count, |(batch, _)| batch.index)
+        {
             *tail = ShardTail::default();
         }
         if tail.minted_leaf_count != summary.minted_seal.leaf_count {
@@ -180,16 +238,19 @@ impl TailLedger {
         let get_duration = |percentage: u32| self.epoch * percentage / 100;
         let interval_ms = (get_duration(INTERVAL_EPOCH_PERCENTAGE).as_millis() as u64).max(1);
         let timestamp_ms = header.context.timestamp_ms;
-        let leaf = batch.map(|batch| TailLeaf {
+        let leaf = batch.map(|(batch, outputs)| TailLeaf {
             decision: Decision {
                 batch,
                 accept_mask: AcceptMask::ALL,
             },
             epoch: 0,
             position: batch.index,
+            outputs,
         });
-        leaf.inspect(|&leaf| tail.leaves.append_leaf(leaf, MAX_TAIL_LEAF_COUNT));
-        let output_count = leaf.map_or(0, |leaf| leaf.output_count());
+        let position = leaf.as_ref().map(|leaf| leaf.position);
+        let output_count = leaf.as_ref().map_or(0, TailLeaf::output_count);
+        leaf.into_iter()
+            .for_each(|leaf| tail.leaves.append_leaf(leaf));
         if let Some(tick) = tail.ticks.back_mut() {
             if tick.timestamp_ms / interval_ms == timestamp_ms / interval_ms
                 && now < tick.due_at
@@ -202,16 +263,14 @@ impl TailLedger {
             }
             tick.due_at = (tick.due_at).min(now + get_duration(PEER_DELAY_EPOCH_PERCENTAGE));
         }
-        tail.ticks.extend(leaf.map(|leaf| Tick {
-            positions: leaf.position..summary.batch_count,
+        tail.ticks.extend(position.map(|position| Tick {
+            positions: position..summary.batch_count,
             output_count,
             timestamp_ms,
             started_at: now,
             due_at: now + get_duration(MAX_TICK_EPOCH_PERCENTAGE),
         }));
-        if tail.ticks.len() > MAX_TICK_COUNT {
-            tail.ticks.pop_front();
-        }
+        tail.drop_ticks(|_, tick_count| tick_count > MAX_TICK_COUNT + SPARE_TICK_COUNT);
     }
 
     /// Returns the leaves of `range`, or `None` if one is unknown or they exceed one table.
@@ -220,7 +279,7 @@ impl TailLedger {
             Some(shard) => &self.shards.get(&shard)?.leaves,
             None => &self.receipt_leaves,
         };
-        let leaves = Vec::from_iter(window.list_leaves(&range.positions)?.copied());
+        let leaves = Vec::from_iter(window.list_leaves(&range.positions)?.cloned());
         (leaves.iter().map(TailLeaf::output_count).sum::<usize>() <= MAX_RECORD_COUNT)
             .then_some(leaves)
     }
@@ -240,8 +299,8 @@ impl TailLedger {
         let (tail, (proof, summary)) = (self.shards.get_mut(&shard)?, recent.find_block(shard)?);
         let stall_duration = self.epoch * STALL_EPOCH_PERCENTAGE / 100;
         // An older checkpoint means that this process is late with the seals, which is no stall.
-        let is_stalled_since =
-            |time: Duration| proof.header.height == tail.height && now >= time + stall_duration;
+        let is_newest = proof.header.height == tail.height;
+        let is_stalled_since = |time: Duration| is_newest && now >= time + stall_duration;
         let minted_count = summary.minted_seal.leaf_count;
         let mut ranges = Vec::new();
         if is_stalled_since(tail.minted_at)
@@ -254,16 +313,21 @@ impl TailLedger {
         let status = recent.find_minted_status(shard, summary);
         let tail_start = (tail.tail_start).max(status.map_or(0, |status| status.batch_count));
         tail.tail_start = tail_start;
+        let omitted_end = recent.get_omitted_end(shard);
+        tail.drop_ticks(|tick, _| {
+            (omitted_end <= tick.positions.start && tick.positions.end <= tail_start)
+                && now >= tick.started_at + self.epoch * LISTED_EPOCH_COUNT
+        });
+        let ticks = (tail.ticks).range(tail.ticks.len().saturating_sub(MAX_TICK_COUNT)..);
         let first_position =
-            (tail.ticks.front()).map_or(tail.batch_count, |tick| tick.positions.start);
+            (ticks.clone().next()).map_or(tail.batch_count, |tick| tick.positions.start);
         let is_late = |tick: &Tick| {
             let lag_ms = (proof.header.context.timestamp_ms).saturating_sub(tick.timestamp_ms);
             is_stalled_since(tick.started_at) || Duration::from_millis(lag_ms) >= stall_duration
         };
         let is_unminted = |tick: &&Tick| tick.positions.end > tail_start;
-        let is_tail_due = tail.ticks.iter().find(is_unminted).is_some_and(is_late);
-        let omitted_end = recent.get_omitted_end(shard);
-        let due_ticks = (tail.ticks.iter())
+        let is_tail_due = ticks.clone().find(is_unminted).is_some_and(is_late);
+        let due_ticks = ticks
             .take_while(|tick| now >= tick.due_at && tick.positions.end <= summary.batch_count)
             .filter(|tick| tick.positions.start < omitted_end || is_tail_due && is_unminted(tick));
         ranges.extend(due_ticks.map(|tick| TailRange {

@@ -5,7 +5,7 @@
 //!
 //! | Module | Job |
 //! |---|---|
-//! | `ledger` | Keep the headers of recent batches, and decide which ranges are due |
+//! | `ledger` | Keep the recent batches, and decide which ranges are due |
 //! | `answers` | Build and cache the tables, and compute one operator's answers |
 //! | `waits` | Keep the position of each stream, and add the answers to its updates |
 //! | `rounds` | Batch the queries of many streams, and combine the 4 answers of each |
@@ -16,8 +16,8 @@ mod rounds;
 mod waits;
 
 pub use self::{
-    answers::{TailAnswerer, TailSource},
-    ledger::{TailLeaf, TailLedger, TailPlan},
+    answers::TailAnswerer,
+    ledger::{BatchOutputs, TailLeaf, TailLedger, TailPlan},
     rounds::{TailBatch, TailWaits},
     waits::TailWait,
 };

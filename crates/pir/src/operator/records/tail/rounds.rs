@@ -2,15 +2,15 @@
 
 use std::{
     collections::BTreeMap,
-    sync::{Arc, Weak},
+    sync::{Arc, Mutex, Weak},
     time::Duration,
 };
 
 use shardnote_protocol::{chain::ShardId, digest::Digest};
 
 use super::{
-    answers::{TailAnswerer, TailSource},
-    ledger::TailPlan,
+    answers::TailAnswerer,
+    ledger::{TailLedger, TailPlan},
     waits::{FailedSource, TailWait},
 };
 use crate::{
@@ -153,17 +153,17 @@ impl TailBatch {
         })
     }
 
-    /// Returns the entry gateway's own answers. It may block.
+    /// Returns the entry gateway's own answers.
     pub fn compute_answers(
         &self,
         answerer: &TailAnswerer,
-        source: &impl TailSource,
+        ledger: &Mutex<TailLedger>,
     ) -> TailAnswers {
         Vec::from_iter(self.tables.values().map(|(range, indexes)| {
             let shares =
                 (indexes.iter()).map(|&index| (0, self.waits[index].explicit_share.clone()));
             let shares = CohortShares::from_explicit_shares(self.key.slot_count, shares.collect());
-            answerer.answer_shares(range, &shares, source)
+            answerer.answer_shares(range, &shares, ledger)
         }))
     }
 

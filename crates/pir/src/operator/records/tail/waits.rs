@@ -133,7 +133,8 @@ impl TailWait {
                 Err(source) => failure = Some((range.shard, source)),
             }
         }
-        let Some((_, source)) = failure else {
+        // A peer keeps the leaves of the receipt tree only briefly, so their absence is no fault.
+        let Some((Some(_), source)) = failure else {
             return state.failed_since = None;
         };
         let failed_since = *state.failed_since.get_or_insert(started_at);
