@@ -110,7 +110,8 @@ impl Store<'_> {
             &[&last_sequence],
             |row| row.get_blob::<CompleteGroups>(0),
         )?;
-        self.write_needed_groups(rows.into_iter().flatten())
+        (rows.into_iter().flatten())
+            .try_for_each(|((tree, id), group)| self.write_needed_group(tree, id, group))
     }
 
     fn delete_deferred_rows(&self, last_sequence: i64) -> Result<()> {

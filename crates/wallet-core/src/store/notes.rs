@@ -133,30 +133,6 @@ impl Store<'_> {
         Ok(())
     }
 
-    /// Like [`Self::write_needed_group`] for each of `groups`. Those after the last note of their tree,
-    /// as most new ones are, cost no statement.
-    pub(super) fn write_needed_groups(
-        &self,
-        groups: impl IntoIterator<Item = ((TreeKind, GroupId), Group)>,
-    ) -> Result<()> {
-        let read_last_position = |tree: TreeKind| {
-            let sql = "SELECT position FROM notes WHERE tree = ?1 ORDER BY position DESC";
-            (self.sql).query_first_row(sql, &[&(tree as u8)], |row| row.get::<u64>(0))
-        };
-        let last_local_position = read_last_position(TreeKind::Local)?;
-        let last_receipt_position = read_last_position(TreeKind::Receipt)?;
-        for ((tree, id), group) in groups {
-            let last_position = match tree {
-                TreeKind::Local => last_local_position,
-                TreeKind::Receipt => last_receipt_position,
-            };
-            if last_position.is_some_and(|position| position >= id.get_positions().start) {
-                self.write_needed_group(tree, id, group)?;
-            }
-        }
-        Ok(())
-    }
-
     /// Returns the notes that no reservation holds with their values, largest first.
     pub fn list_free_notes(&self) -> Result<Vec<(Nullifier, u64)>> {
         let locked_resources = self.list_locked_resources()?;
