@@ -160,6 +160,11 @@ impl PeerTracker {
         let allowance = (own_delay.max(milestones.measure_lag(own_position, now)))
             .saturating_sub(epoch * USUAL_DELAY_EPOCH_PERCENTAGE / 100)
             .min(epoch * MAX_ALLOWANCE_EPOCH_COUNT);
+        // In a backlog, leaving is worth a restart only if that halves the delay.
+        let max_lag = (own_delay / 2).clamp(
+            epoch * BEHIND_EPOCH_PERCENTAGE / 100,
+            epoch * MAX_ALLOWANCE_EPOCH_COUNT,
+        );
         let operators = self.operators.iter_mut().map(|(key, gateways)| {
             let statuses = gateways.iter_mut().map(|history| GatewayStatus {
                 is_full: history.progress.is_full,
@@ -172,8 +177,7 @@ impl PeerTracker {
         });
         PeerConditions {
             operators: operators.collect(),
-            is_entry_behind: self.group_milestones.measure_lag(own_position, now)
-                >= epoch * BEHIND_EPOCH_PERCENTAGE / 100,
+            is_entry_behind: self.group_milestones.measure_lag(own_position, now) >= max_lag,
             allowance,
         }
     }
@@ -386,7 +390,8 @@ mod tests {
             (4000, [4000, 4000, 5000, 6000], 0, false),
             (4000, [4000, 4000, 4000, 9000], 1, false),
             (100, [100, 100, 100, 1000], 1, false),
-            (4000, [100, 100, 100, 2000], 0, true),
+            (4000, [100, 100, 100, 1500], 0, true),
+            (9000, [6000, 6000, 6000, 6000], 0, false),
         ] {
             let mut tracker = PeerTracker::new(EPOCH, (0..4).map(|index| ([index; 32], 1)));
             let results = (10_000..=25_000).step_by(100).map(|time_ms| {
