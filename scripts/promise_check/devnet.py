@@ -1,6 +1,7 @@
 """Starts a devnet and injects faults by the pids of `devnet status`."""
 
 import os
+import re
 import shutil
 import signal
 import subprocess
@@ -87,7 +88,9 @@ class Devnet:
     def get_running_executable(self, name: str) -> Path:
         return Path(f"/proc/{self.get_pid(name)}/exe").readlink()
 
-    def start_network(self, epoch_ms: int, base_port: int | None) -> None:
+    def start_network(
+        self, epoch_ms: int, base_port: int | None, table_cache_bytes: int | None
+    ) -> None:
         """The load generator needs a benchmark network; without load it is a plain devnet."""
         options = ["--epoch-ms", str(epoch_ms)]
         options += ["--serving-processes", "1"] * self.has_separate_roles
@@ -96,6 +99,12 @@ class Devnet:
             arguments += ["--gateways", str(GATEWAY_COUNT), *options]
             bench_executable = self.executable.with_name(BENCH_NAME)
             self.recorder.run_command(arguments, executable=bench_executable).require_reply()
+            for path in (self.recorder.directory / NETWORK_DIRECTORY).glob(
+                "processes/*/config.toml"
+            ):
+                if table_cache_bytes:
+                    setting = f"table_cache_bytes = {table_cache_bytes}"
+                    path.write_text(re.sub(r"table_cache_bytes = \d+", setting, path.read_text()))
         elif base_port:
             options += ["--base-port", str(base_port)]
         self.run_action("up", *options)

@@ -19,6 +19,7 @@ from .commands import CommandWorkload
 from .devnet import BENCH_NAME, Devnet
 from .falsifications import list_falsifications
 from .faults import FaultScenario
+from .memory import MIB, TABLE_CACHE_MIB
 from .outcomes import (
     check_cancellations,
     check_invoice_outcomes,
@@ -71,7 +72,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument(
         "--soak-epochs",
         type=int,
-        help="inject no fault, and check for this long that every process's memory levels off",
+        help="inject no fault, and check for this long that every process's memory levels off below its bound",
     )
     parser.add_argument(
         "--workloads",
@@ -87,6 +88,8 @@ def parse_arguments() -> argparse.Namespace:
         parser.error("the web wallet refuses a benchmark network; pass --load-rate 0")
     if arguments.soak_epochs and arguments.soak_epochs < MIN_SOAK_EPOCH_COUNT:
         parser.error(f"soak_epochs={arguments.soak_epochs} is less than {MIN_SOAK_EPOCH_COUNT}")
+    if arguments.soak_epochs and not arguments.load_rate:
+        parser.error("--soak-epochs needs a --load-rate above 0")
     for path in filter(None, [arguments.shardnote, arguments.upgrade_from]):
         if not path.is_file():
             parser.error(f"{path} is not a file")
@@ -185,7 +188,8 @@ def run_check() -> int:
     }
     try:
         try:
-            devnet.start_network(arguments.epoch_ms, arguments.base_port)
+            cache_bytes = TABLE_CACHE_MIB * MIB if arguments.soak_epochs else None
+            devnet.start_network(arguments.epoch_ms, arguments.base_port, cache_bytes)
             scenario.run_phases()
         finally:
             devnet.try_action("down")

@@ -2,7 +2,7 @@
 
 import itertools
 import random
-import statistics
+import socket
 import subprocess
 import threading
 import time
@@ -10,11 +10,12 @@ from collections import Counter, defaultdict
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
-from pathlib import Path
+from dataclasses import asdict
 
 from .clients import Wallet
 from .devnet import NETWORK_FILE, Devnet, map_concurrently
-from .recorder import Json, ScenarioError, format_amount
+from .memory import MemorySample, check_samples, read_sample
+from .recorder import Json, format_amount
 from .sales import Checkout, Server, start_server
 
 MIN_SOAK_EPOCH_COUNT = 600
@@ -23,35 +24,6 @@ SALE_INTERVAL_EPOCH_COUNT = 20
 # Of the background transfers, those per second that light wallets pay and wait for.
 MEMBER_RATE = 1
 LOAD_SETUP_EPOCH_COUNT = 90
-PERIOD_COUNT = 6
-# The last period's median may exceed that of two periods earlier by this fraction.
-MAX_GROWTH_FRACTION = 0.03
-MEMORY_KEYS = ("VmRSS", "RssAnon")
-
-
-def read_memory(name: str, pid: int) -> Json:
-    """Returns each of MEMORY_KEYS in KiB."""
-    path = Path(f"/proc/{pid}/status")
-    rows = [line.split() for line in path.read_text().splitlines()] if path.exists() else []
-    memory = {row[0][:-1]: int(row[1]) for row in rows if row[0][:-1] in MEMORY_KEYS}
-    if not memory:
-        raise ScenarioError(f"{name} with pid={pid} has exited")
-    return memory
-
-
-def summarize_memory(samples: list[Json]) -> Json:
-    """Returns the median MiB of each period, and whether the resident memory has levelled off."""
-    bounds = [len(samples) * index // PERIOD_COUNT for index in range(PERIOD_COUNT + 1)]
-    periods = [samples[start:end] for start, end in itertools.pairwise(bounds)]
-    resident, anonymous = (
-        [round(statistics.median(row[key] for row in period) / 1024, 1) for period in periods]
-        for key in MEMORY_KEYS
-    )
-    return {
-        "resident_mib": resident,
-        "anonymous_mib": anonymous,
-        "is_level": resident[-1] <= resident[-3] * (1 + MAX_GROWTH_FRACTION),
-    }
 
 
 class Soak:
@@ -61,7 +33,7 @@ class Soak:
         self.shop = Wallet(self.recorder, "shop", 1)
         self.scan = Wallet(self.recorder, "scan", 0)
         self.light = Wallet(self.recorder, "light", 0, is_light=True)
-        self.samples: dict[str, list[Json]] = defaultdict(list)
+        self.samples: dict[str, list[MemorySample]] = defaultdict(list)
         self.sale_outcomes: Counter[str] = Counter()
         self.load_reply: Json = {}
 
@@ -82,22 +54,29 @@ class Soak:
             }
             pids = {name: self.devnet.get_pid(name) for name in self.devnet.list_processes()}
             pids |= {f"serve-{name}": server.pid for name, server in servers.items()}
-            for command, option in [("audit", "--state-dir"), ("backup", "--to")]:
-                pids[command] = stack.enter_context(self._start_follower(command, option))
+            urls = {name: self.devnet.get_url(name) for name in self.devnet.list_processes()}
+            with socket.create_server(("127.0.0.1", 0)) as listener:
+                address = f"127.0.0.1:{listener.getsockname()[1]}"
+            urls["audit"] = f"http://{address}"
+            for command, options in [
+                ("audit", ["--state-dir", "audit", "--listen", address]),
+                ("backup", ["--to", "backup"]),
+            ]:
+                pids[command] = stack.enter_context(self._start_follower(command, options))
             executor = stack.enter_context(ThreadPoolExecutor())
             stack.callback(self.recorder.kill_commands)
             stack.callback(stop_event.set)
             clients = [executor.submit(self._run_sales, servers, stop_event)]
             if self.devnet.load_rate:
                 clients.append(executor.submit(self._run_load))
-            self._sample_memory(pids)
+            self._sample_memory(pids, urls)
             stop_event.set()
             for client in clients:
                 client.result()
 
     @contextmanager
-    def _start_follower(self, command: str, directory_option: str) -> Iterator[int]:
-        arguments = [command, "--network", NETWORK_FILE, directory_option, command, "--follow"]
+    def _start_follower(self, command: str, options: list[str]) -> Iterator[int]:
+        arguments = [command, "--network", NETWORK_FILE, *options, "--follow"]
         with (
             (self.recorder.directory / f"{command}.log").open("w") as log_file,
             subprocess.Popen(
@@ -133,21 +112,26 @@ class Soak:
             if is_stopped:
                 return
 
-    def _sample_memory(self, pids: dict[str, int]) -> None:
-        for _ in range(self.epoch_count // SAMPLE_INTERVAL_EPOCH_COUNT):
+    def _sample_memory(self, pids: dict[str, int], urls: dict[str, str]) -> None:
+        end_time = time.monotonic() + self.epoch_count * self.recorder.epoch_seconds
+        while time.monotonic() < end_time:
             self.recorder.sleep_epochs(SAMPLE_INTERVAL_EPOCH_COUNT)
-            memory_by_name = {name: read_memory(name, pid) for name, pid in pids.items()}
-            self.recorder.record_event({"memory_kib": memory_by_name})
-            for name, memory in memory_by_name.items():
-                self.samples[name].append(memory)
+            samples = map_concurrently(
+                lambda name: read_sample(name, pids[name], urls.get(name)), pids
+            )
+            for name, sample in zip(pids, samples, strict=True):
+                self.samples[name].append(sample)
+            self.recorder.record_event(
+                {"memory": dict(zip(pids, map(asdict, samples), strict=True))}
+            )
 
     def build_report(self) -> Json:
-        processes = {name: summarize_memory(samples) for name, samples in self.samples.items()}
+        processes = {name: check_samples(name, samples) for name, samples in self.samples.items()}
         has_traffic = self.sale_outcomes["paid"] > 0 and (
             not self.devnet.load_rate or self.load_reply.get("outcomes", {}).get("settled", 0) > 0
         )
         return {
-            "ok": has_traffic and all(row["is_level"] for row in processes.values()),
+            "ok": has_traffic and not any(row["violations"] for row in processes.values()),
             "processes": processes,
             "sale_outcomes": self.sale_outcomes,
             "load_outcomes": self.load_reply.get("outcomes"),
