@@ -69,6 +69,8 @@ Write one file for each design decision, and list it here. Each new bug gets its
 - [Ingest, serving and sync](gateway-roles.md)
 - [Priorities and unread responses](gateway-scheduler.md)
 - [The block fetcher](block-fetcher.md)
+- [What connections, payers and the feed cost](gateway-costs.md)
+- [The allocator, and where a server's memory goes](allocator.md)
 - [Forwarding as a state machine](forwarder.md)
 - [An authenticated owner for every limit](resource-owners.md)
 - [A read fence instead of the clock](read-fence.md)
