@@ -1,0 +1,15 @@
+# The first mint after a long outage expires accepted transfers
+
+Found by a model that tested 0.3.0. With 332 transfers/s and a zone that was down for 120 s, 171 accepted transfers expired at its return, and 9 were
+refused as expired. That is about half a second of the load. They include same-shard transfers, which do not need the zone.
+
+**Cause.** A shard without its zone mints nothing, so its blocks keep the ledger time of their last seal, while the root's advances. The next mint moves
+the shard's ledger time by the whole outage. By ANCHOR-3, that expires every earlier anchor once the outage is longer than `anchor_window`.
+
+**Open.** No money is lost, and the wallet proves the payment again.
+
+| Option | Finding |
+|---|---|
+| The leader saves its pool before it mints | Under load the pool is never empty, and transactions that are still being proved expire anyway |
+| The shard mints older seals first, in steps below `anchor_window` | A node keeps only the newest seal. Each step must last as long as a payer's confirmation, so an outage of an hour would delay cross-shard payments by minutes |
+| ANCHOR-3 ignores such a jump | REQ-2 calls an invoice `unpaid` by that rule, so a payment could follow a final `unpaid` |
