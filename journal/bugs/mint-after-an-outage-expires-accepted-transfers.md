@@ -6,7 +6,8 @@ refused as expired. That is about half a second of the load. They include same-s
 **Cause.** A shard without its zone mints nothing, so its blocks keep the ledger time of their last seal, while the root's advances. The next mint moves
 the shard's ledger time by the whole outage. By ANCHOR-3, that expires every earlier anchor once the outage is longer than `anchor_window`.
 
-**Open.** No money is lost, and the wallet proves the payment again.
+**Open.** No money is lost: the payment is `failed`, and its id can be paid again. `the_first_mint_after_a_long_outage_expires_no_transfer`
+shows it.
 
 | Option | Finding |
 |---|---|

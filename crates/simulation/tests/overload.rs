@@ -134,8 +134,9 @@ struct Conditions {
     cut_off_ticks: Range<u64>,
     /// From the start of `cut_off_ticks`, these nodes are paused for 100 of every 200 ms.
     slow_peers: Vec<PeerId>,
-    /// Whether each transaction is anchored in the newest block of its node, as a wallet's is.
-    has_new_anchors: bool,
+    /// How many blocks before its node's newest each transaction is anchored. `None` is the first anchor.
+    anchor_depth: Option<u64>,
+    anchor_window_ms: Option<u64>,
     /// Added to the seed of the scheduler.
     seed_offset: u64,
 }
@@ -174,6 +175,9 @@ fn run_traffic_under(
         parameters.circuits = SETUP.1.clone();
         // The transactions spend notes that do not exist, so fees would break rule SUPPLY-3.
         parameters.fee = Amount(0);
+        if let Some(window_ms) = conditions.anchor_window_ms {
+            parameters.timing.anchor_window_ms = window_ms;
+        }
     });
     let start_node_services = move |context: NodeContext, inputs: ServiceInputs| {
         let throttle = throttle.filter(|(chain, _)| *chain == inputs.local_peer.chain);
@@ -229,9 +233,15 @@ fn run_traffic_under(
                     .filter(|peer| !is_cut_off || !cut_off_peers.contains(peer));
                 let peer = peers.nth(node_index as usize).unwrap();
                 let handle = cluster.nodes[&peer].services.clone();
-                let anchor = match conditions.has_new_anchors {
-                    true => cluster.nodes[&peer].chain.head().state.header.clone(),
-                    false => read_first_anchor(&cluster, shard),
+                let chain = &cluster.nodes[&peer].chain;
+                let anchor = match conditions.anchor_depth {
+                    Some(0) => chain.head().state.header.clone(),
+                    Some(depth) => {
+                        let min_height = read_first_anchor(&cluster, shard).height;
+                        let height = chain.head().height().saturating_sub(depth).max(min_height);
+                        chain.read_header_proof(height).unwrap().header
+                    }
+                    None => read_first_anchor(&cluster, shard),
                 };
                 let transactions: Vec<_> = (0..count)
                     .map(|_| generate_transaction(&cluster, &anchor, shape, rng))
@@ -256,6 +266,14 @@ fn run_traffic_under(
             .try_iter()
             .map(|(tick_index, submitted_ms, effects, result)| {
                 let times = block_times.get(&effects.nullifiers[0].0.to_bytes());
+                let has_expired = match &result {
+                    Ok(()) => times.is_none(),
+                    Err(error) => error.code == SubmitErrorCode::Expired,
+                };
+                assert!(
+                    !has_expired || tick_index < conditions.cut_off_ticks.end,
+                    "a transaction has expired after the outage"
+                );
                 let expected = times.map(drop).ok_or(SubmitErrorCode::Overloaded);
                 assert_eq!(result.map_err(|error| error.code), expected);
                 Record {
@@ -499,7 +517,7 @@ fn assert_catch_up_refuses_no_same_shard_transfer(parent: ChainId) {
         throttle: Some((parent, 480)),
         cut_off_peers: list_peers(parent).collect(),
         cut_off_ticks: 60..300,
-        has_new_anchors: true,
+        anchor_depth: Some(0),
         ..Conditions::default()
     };
     let records = run_traffic_under(conditions, &list_chains(1), 540, |_| {
@@ -519,6 +537,27 @@ fn the_backlog_of_a_zone_refuses_no_same_shard_transfer() {
 #[test]
 fn the_backlog_of_the_root_refuses_no_same_shard_transfer() {
     assert_catch_up_refuses_no_same_shard_transfer(ChainId::Root);
+}
+
+/// Known issue: the first mint moves the shard's ledger time by the whole outage (rule ANCHOR-3).
+///
+/// Trigger: A zone returns after more than `anchor_window`.
+/// Effect: The transfers that are being proved or saved on its shards at that moment expire, and must be paid again.
+#[test]
+#[should_panic(expected = "a transaction has expired after the outage")]
+fn the_first_mint_after_a_long_outage_expires_no_transfer() {
+    let conditions = Conditions {
+        shard_count: 1,
+        zone_count: 1,
+        cut_off_peers: list_peers(ZONE).collect(),
+        cut_off_ticks: 0..320,
+        anchor_depth: Some(16),
+        anchor_window_ms: Some(10_000),
+        ..Conditions::default()
+    };
+    run_traffic_under(conditions, &list_chains(1), 400, |_| {
+        vec![(SHARD, Shape::Pay, 1)]
+    });
 }
 
 /// The zone is away for 19 s. From 3 s after its return, an idle shard gets transfers.
