@@ -56,3 +56,11 @@ feed, so more blocks left the window before they were used. No test on one machi
 
 The checker also reported about 130 payees that showed more than the ledger had settled. The probable cause was the storeless payee, which added a
 record that came both from a tail table and from a regular one.
+
+## Questions for the third run
+
+Only many machines fill the window of recent blocks while thousands of wallets wait. This run has 64 shards, and ingest in partitions.
+
+1. Do 5,000 member payments/s hold for 3 minutes, also while a site and its operator are cut off?
+2. Do waits and syncs now survive the outages of the root and of a zone, rolling restarts and a power loss?
+3. What stops a higher rate?
