@@ -95,8 +95,8 @@ impl Backlog {
         };
         let fraction = (now - due_time).div_duration_f64(self.epoch);
         match is_first_call {
-            true => (4.0 * fraction - 1.0).clamp(0.0, 1.0),
-            false => f64::from(fraction >= 1.0),
+            true => (2.0 * fraction - 1.0).clamp(0.0, 1.0),
+            false => f64::from(fraction >= 2.0),
         }
     }
 
@@ -151,14 +151,14 @@ mod tests {
         let jobs = add_jobs(MIN_JOB_COUNT, 1000);
         for (time_ms, expected) in [
             (900, [0.0, 0.0]),
-            (1250, [0.0, 0.0]),
-            (1375, [0.5, 0.0]),
-            (1500, [1.0, 0.0]),
-            (2000, [1.0, 1.0]),
+            (1500, [0.0, 0.0]),
+            (1750, [0.5, 0.0]),
+            (2000, [1.0, 0.0]),
+            (3000, [1.0, 1.0]),
         ] {
             assert_eq!(get_probabilities(time_ms), expected, "time_ms={time_ms}");
         }
         drop(jobs);
-        assert_eq!(get_probabilities(2000), [0.0, 0.0]);
+        assert_eq!(get_probabilities(3000), [0.0, 0.0]);
     }
 }

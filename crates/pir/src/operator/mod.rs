@@ -31,7 +31,6 @@ pub use self::{
     answer::{Job, JobInfo, MAX_BATCH_JOB_COUNT, PassKey},
     files::TableDirectory,
     protocol::{OperatorIdentity, PeerAnswers, combine_answers},
-    seals::WINDOWS_PER_EPOCH,
     source::{EpochSource, SealedEpoch},
     tables::{TableMetrics, Tables},
     tail::{LocalBatch, TailSource},

@@ -11,7 +11,7 @@ const RETENTION_EPOCHS: u64 = 900;
 const MAX_UNPACED_OUTPUT_COUNT: u64 = 1 << 14;
 const LOAD_EPOCHS: u64 = 30;
 /// The most windows that an entry gateway offers in an epoch's duration under load.
-pub const WINDOWS_PER_EPOCH: u32 = 2;
+const WINDOWS_PER_EPOCH: u32 = 2;
 
 #[derive(Clone, Copy)]
 pub(super) struct Seal {

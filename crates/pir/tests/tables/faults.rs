@@ -4,7 +4,7 @@ use rand::RngExt;
 use shardnote_pir::{
     Call, Capacity, Cursor, Exchange, Geometry, ManifestExchange, Method, QueryError, Scope,
     messages::{ManifestId, QueryRequest, Shape, TableId},
-    operator::{TableError, WINDOWS_PER_EPOCH},
+    operator::TableError,
     testing::Fault,
 };
 use shardnote_protocol::{
@@ -312,11 +312,11 @@ fn a_window_expires_and_a_lagging_shard_gets_the_newest_one() {
 }
 
 #[test]
-fn under_load_one_window_is_offered_for_each_interval() {
+fn under_load_two_windows_are_offered_for_each_epoch_duration() {
     let mut fixture = Fixture::new(1, Geometry::STANDARD);
     let mut batch = fixture.create_batch(1);
     batch.outputs.resize(20_000, batch.outputs[0].clone());
-    let interval_ms = GENESIS.timing.epoch_ms.div_ceil(WINDOWS_PER_EPOCH.into());
+    let interval_ms = GENESIS.timing.epoch_ms / 2;
     let start_ms = fixture.now_ms.next_multiple_of(interval_ms);
     for seal_index in 0..7 {
         fixture
