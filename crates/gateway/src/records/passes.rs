@@ -296,7 +296,7 @@ mod tests {
         };
         let (key, workers) = (OperatorKey::from_seed(&[1; 32]), WorkerContext::default());
         let (options, mut tasks) = (Default::default(), JoinSet::new());
-        let service = RecordService::new(&network, &key, &options, &workers, None, &mut tasks);
+        let service = RecordService::new(&network, &key, &options, &workers, &mut tasks);
         let mut permits = Vec::new();
         while let Some(permit) = (workers.scheduler.acquire_permit(Priority::Wait)).now_or_never() {
             permits.push(permit);
