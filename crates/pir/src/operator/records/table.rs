@@ -397,16 +397,18 @@ mod tests {
         testing::{IndexedBatch, SyntheticChains, SyntheticSeal, create_output},
     };
 
-    /// Some outputs have no record, so the runs of records and those of outputs are not aligned.
+    /// One output in `gap_interval` has no record, so the runs of records and of outputs are not aligned.
     fn create_leaves(
         output_counts: &[usize],
+        gap_interval: usize,
         rng: &mut ChaCha8Rng,
     ) -> (Vec<TableLeaf>, SyntheticSeal, Vec<IndexedBatch>) {
         let batches = Vec::from_iter(output_counts.iter().map(|&count| {
             let outputs = (0..count).map(|_| create_output(None, rng));
             let mut batch = IndexedBatch::new(outputs.collect());
-            batch.lookup_keys =
-                Vec::from_iter((0..count).map(|index| (index % 97 != 2).then(|| rng.random())));
+            batch.lookup_keys = Vec::from_iter(
+                (0..count).map(|index| (index % gap_interval != 2).then(|| rng.random())),
+            );
             batch
         }));
         let shard_batches = Vec::from_iter(batches.iter().map(|batch| (ShardId(0), batch)));
@@ -433,7 +435,7 @@ mod tests {
             &[3, 1, 4],
             &[5, 62, 1, 17, 1100, 2, 16, 64, 300],
         ] {
-            let (leaves, seal, batches) = create_leaves(output_counts, rng);
+            let (leaves, seal, batches) = create_leaves(output_counts, 13, rng);
             let (mut expected, mut selections) = (Vec::new(), Vec::new());
             for ((batch, decision), position) in batches.iter().zip(&seal.decisions).zip(0..) {
                 for (output, key) in batch.outputs.iter().zip(&batch.lookup_keys) {
@@ -467,7 +469,7 @@ mod tests {
     #[ignore = "a measurement"]
     fn measure_record_pass() {
         let rng = &mut ChaCha8Rng::seed_from_u64(2);
-        let (leaves, seal, _) = create_leaves(&[62; 256], rng);
+        let (leaves, seal, _) = create_leaves(&[62; 256], 62, rng);
         let start_time = Instant::now();
         let tables = [(); 8].map(|()| RecordTable::new(&leaves, &seal.header));
         let (build_time, byte_count) = (start_time.elapsed() / 8, tables[0].byte_count());
