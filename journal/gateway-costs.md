@@ -66,6 +66,9 @@ With 100 fences/s beside the payers, and against a build that had neither the or
 So ingest now keeps its whole capacity, and was level with the ledger about 11 s after the starvation, with only 30% of spare CPU time. Few payers finish in time while
 it is seconds behind: 10 of 800 in this run. For these runs a preloaded library set the gateways' clocks to the ledger's time, which the test does not do by itself.
 
+Four alternating rounds that were meant to measure the feed and the fences shared their cores with a test suite, which left ingest about 1.2 cores. They show
+neither cost. Of 140 seals, the earlier build had delivered 19 and 19 by the end, and the new one 95 and 111.
+
 ## What stands in the way
 
 - **A payer of a late ingest process is not refused.** Its payment is forwarded, and its stream is late, so the wallet changes operator after 3 epochs.
