@@ -34,10 +34,51 @@ None of the alternatives was built; their figures are derived.
 A wait's peers now learn its shard while that is stalled. Hiding it would make each peer answer the tables of all 64 shards. The entry gateway
 always knew it.
 
+## Measurements
+
+Proofs were simulated in all of them, except that the payer of the first table proved for real. Each is one run unless it says otherwise, so no
+change's own gain has been isolated by alternating runs.
+
+**One shard with 100 transfers/s,** 60 s without the root, and a real wallet that waits 20 s, on 4 cores. The figures of 0.4.0 are from the report of the bug.
+
+| | 0.4.0 | Tail tables |
+|---|---|---|
+| On 1 Mbit/s | `open` after 2.4 MB | `paid`, 115 KB |
+| On an unlimited link | `paid`, 10.5 MB | `paid`, 110 KB |
+| A sync beside 3 new waits in each second, with gateways limited to 400 KB/s | Over 60 s | 0.8 s, together with the sync's own tables of unminted batches |
+
+**32 shards with 20,000 transfers/s,** 2,500/s of them with waits, on 25 serving machines, with the root down in seconds 25 to 65. The late backlog was
+not yet omitted.
+
+| Payments due in seconds | 15 to 20 | 20 to 25 | 25 to 30 | 30 to 35 | 35 to 40 |
+|---|---|---|---|---|---|
+| Same-shard `paid`, p99 in ms | 1,450 | 2,780 | 2,890 | 5,100 | 6,830 |
+| KB for each wait | 185 | 173 | 174 | 160 | 154 |
+
+The gateways then [collapsed](bugs/tail-tables-block-on-ingest.md). **That fix has not run at this size here.** Before it, the tail's passes and builds
+took 1.25 cores of each serving process, or 50 µs for each answer. That is 12 core-ms for a wait, 24 times the roofline. A process answered only about 5
+queries from a table at once, so the fixed costs of a table and a pass probably dominate.
+
+**2 shards with 150 transfers/s,** 15/s of them with waits, and 35 s without the root, after that fix and on overloaded shared cores. No wait of 1,050 missed a
+settled payment. During the outage and the 10 s after it, `paid` had a median of 1.07 s, and a wait took 159 KB against 151. The p99 of each 5 s was 1.2 to 2.7 s, except in two windows in
+which 84 payments failed; the 3 that were logged had no free payer in the generator.
+
+**`measure_tail_cost`** runs 4 operators on one thread, for 64 stalled shards at the peak. In 3 alternating runs on cores that others also used, a second took
+0.95, 1.01 and 0.84 core-seconds with 64 waits, and 0.93, 0.96 and 0.90 with 512. So a process spends 0.23 cores on the tables whatever the number of waits, and a
+wait's own share was below the noise. A wait received 3.5 KB/s, which is the roofline's 105 KB.
+
+## Wrong guesses
+
+- We expected the window of recent blocks to hold every batch that a stream could need, with ingest as a rare fallback. A fallback that blocks is used
+  exactly when ingest is late.
+- The roofline counted only selections. Few waits of one shard and one set of peers share a pass, so the fixed costs matter more.
+
 ## What stands in the way
 
 - The delay is the sum of three timers: the tick of 0.5 epochs, the round of 0.2, and the stream's heartbeat of 0.6. Sending an update for
   each answer would save about 0.3 s, for one more message in five.
+- A peer answers each entry gateway's call in passes of its own. Collecting the calls of all entry gateways for a table would divide the fixed
+  cost of a pass among about 20 times as many queries.
 - The last 10 s of a backlog are accepted for all shards, so their passes remain: 400,000 outputs at the peak, whatever the outage's length.
 - The omitted leaves still extend the receipt tree. A wait gets one node for each 64 of them, which is 15 KB after 45 s.
 - A wait does not notice an entry gateway that withholds tail answers. Like a corrupt record, that delays the payment until the next sync.
