@@ -285,12 +285,13 @@ async fn probe_gateway(
     loop {
         let result = timeout(epoch * PROBE_TIMEOUT_EPOCHS, client.get_health()).await;
         match result {
-            // An error can be the timeout of a connection that an earlier probe has started.
-            Ok(Err(_)) => {}
-            _ => _ = is_silent.send_replace(result.is_err()),
-        }
-        if !matches!(result, Err(_) | Ok(Err(ApiError::Unreachable { .. }))) {
-            last_reply.record_event();
+            Err(_) => _ = is_silent.send_replace(true),
+            // This can be the timeout of a connection that an earlier probe has started.
+            Ok(Err(ApiError::Unreachable { .. })) => {}
+            Ok(_) => {
+                is_silent.send_replace(false);
+                last_reply.record_event();
+            }
         }
         if result.is_ok() {
             sleep(epoch / 2).await;
@@ -412,6 +413,22 @@ mod tests {
     ) -> Result<Vec<bool>, ApiError> {
         let (peers, requests, _tasks) = start_peers(operator_count, overloaded_indexes, None).await;
         forward_requests(&peers, &requests).await
+    }
+
+    /// The mock peers have no health service, so they refuse every probe.
+    #[tokio::test]
+    async fn a_refused_probe_ends_the_silence_of_a_gateway() {
+        let (peers, requests, mut tasks) = start_peers(4, &[], None).await;
+        let (client, _) = &peers.peers[&requests[0].key.operator_key].gateways[0];
+        let (sender, mut is_silent) = watch::channel(true);
+        tasks.spawn(probe_gateway(
+            client.clone(),
+            sender,
+            Arc::default(),
+            peers.epoch,
+        ));
+        let wait = is_silent.wait_for(|is_silent| !is_silent);
+        assert!(timeout(Duration::from_secs(30), wait).await.is_ok());
     }
 
     #[tokio::test]
