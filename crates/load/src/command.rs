@@ -19,6 +19,7 @@ use crate::{
         BenchmarkNetwork, NetworkSettings, find_shardnote_executable, generate_benchmark_network,
         open_devnet,
     },
+    sqlite::disable_memory_statistics,
     workload::{MAX_MEMBER_INDEX, SyntheticTraffic, Trace, Traffic},
 };
 
@@ -180,6 +181,7 @@ impl LoadCommand {
         // An unwritable path must not cost a whole run.
         write_output("")?;
         raise_open_file_limit();
+        disable_memory_statistics();
         let mut result = match &self.network_directory {
             Some(directory) => {
                 let network = BenchmarkNetwork::open(directory)?;

@@ -17,6 +17,7 @@ mod node_metrics;
 mod replicas;
 mod sharer;
 pub mod simulator;
+mod sqlite;
 mod wallets;
 pub mod workload;
 
