@@ -435,12 +435,21 @@ async fn watch_shows_no_payment() {
 
 #[tokio::test(start_paused = true)]
 async fn watch_during_outage_shows_no_payment() {
-    compare_reads(Read::WatchDuringOutage, SMALL_BATCH_COUNT).await;
+    compare_reads(Read::WatchDuringOutage, WAIT_BATCH_COUNT).await;
+    // The stream has the payment, so no request depends on when the wallet has decoded a block.
+    let [paid, _] = observe_reads(Read::WatchDuringOutage, Honest, WAIT_BATCH_COUNT).await;
+    assert!(paid.calls.iter().all(|call| call.method != "GetSegment"));
+    let mut replies = (paid.messages.iter())
+        .filter(|message| message.0 == STREAM_RECORDS_METHOD)
+        .map(|(_, _, reply)| decode(&Payload::decode(reply.clone()).unwrap().data).unwrap());
+    assert!(replies.any(
+        |reply| matches!(reply, RecordReply::Update(update) if !update.tail_answers.is_empty())
+    ));
 }
 
 #[tokio::test(start_paused = true)]
 async fn invoice_wait_through_an_outage_shows_no_payment() {
-    compare_reads(Read::InvoiceWaitThroughOutage, SMALL_BATCH_COUNT).await;
+    compare_reads(Read::InvoiceWaitThroughOutage, WAIT_BATCH_COUNT).await;
 }
 
 #[tokio::test(start_paused = true)]
