@@ -68,12 +68,6 @@ fn migrate_schema(connection: &Connection) -> Result<()> {
         connection.execute_batch(script)?;
         connection.pragma_update(None, "user_version", MIGRATIONS.len() as u32)?;
     }
-    if version == 1 {
-        connection.execute(
-            "UPDATE limit_state SET judged_until_ms = ?",
-            [get_time_ms()],
-        )?;
-    }
     Ok(())
 }
 

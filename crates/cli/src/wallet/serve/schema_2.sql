@@ -1,6 +1,8 @@
 -- One row. The earlier release has judged the payments up to this time, without recording their outputs.
 CREATE TABLE limit_state (judged_until_ms INTEGER NOT NULL) STRICT;
-INSERT INTO limit_state VALUES (0);
+-- The file may be a restored copy, so the time is that of its last charge or approval, 24 hours before that expires.
+INSERT INTO limit_state SELECT coalesce(max(expires_at_ms) - 24 * 60 * 60 * 1000, 0)
+FROM (SELECT expires_at_ms FROM charges UNION ALL SELECT expires_at_ms FROM approvals);
 
 -- The outputs of the transactions that the limit or an approval has allowed. The history supplies the
 -- charges of all other payments.

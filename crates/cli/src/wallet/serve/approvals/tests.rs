@@ -239,8 +239,7 @@ fn expired_approval_loses_its_payees() {
 }
 
 /// The fixture has a limit of 50.00, a charge of 30.00 and a pending approval of 60.00.
-#[test]
-fn database_of_version_1_opens_whole() {
+fn extract_version_1_fixture() -> tempfile::TempDir {
     let root = tempfile::tempdir().unwrap();
     let archive = concat!(
         env!("CARGO_MANIFEST_DIR"),
@@ -249,6 +248,35 @@ fn database_of_version_1_opens_whole() {
     let mut command = Command::new("tar");
     command.args(["--extract", "--xz", "--no-same-owner", "--file", archive]);
     assert!(command.current_dir(root.path()).status().unwrap().success());
+    root
+}
+
+/// The file may be a restored copy, which lacks the payments between its last judgement and its migration.
+#[test]
+fn migration_exempts_no_payment_after_the_last_judgement() {
+    let read_cutoff_ms = |preparation_sql: &str| -> i64 {
+        let root = extract_version_1_fixture();
+        let directory = root.path().join("store");
+        let connection = Connection::open(directory.join("api.sqlite")).unwrap();
+        connection.execute_batch(preparation_sql).unwrap();
+        Database::open(&directory).unwrap();
+        let sql = "SELECT judged_until_ms FROM limit_state";
+        connection.query_row(sql, [], |row| row.get(0)).unwrap()
+    };
+    let sql = "DELETE FROM charges; DELETE FROM approvals";
+    assert_eq!(read_cutoff_ms(sql), 0);
+    for (charge_time_ms, approval_time_ms) in [(1000, 2000), (2000, 1000)] {
+        let sql = format!(
+            "UPDATE charges SET expires_at_ms = {charge_time_ms} + {WINDOW_MS};
+             UPDATE approvals SET expires_at_ms = {approval_time_ms} + {WINDOW_MS}"
+        );
+        assert_eq!(read_cutoff_ms(&sql), 2000);
+    }
+}
+
+#[test]
+fn database_of_version_1_opens_whole() {
+    let root = extract_version_1_fixture();
     let read_text = |name| fs::read_to_string(root.path().join(name)).unwrap();
     let database = Database::open(&root.path().join("store")).unwrap();
     let connection = database.open_reader().unwrap();
