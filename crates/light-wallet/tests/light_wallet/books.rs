@@ -2,11 +2,12 @@
 
 use shardnote_light_wallet::ReadMethod;
 use shardnote_protocol::{chain::ChainId, keys::WalletKind, request::RequestKind};
-use shardnote_wallet_core::{PaymentOptions, SalesScope};
+use shardnote_wallet_core::{Direction, PaymentOptions, RefundTerms, SalesScope};
 
 use crate::{
     harness::{Device, EPOCH, HOME_SHARD, REMOTE_SHARD, World},
     moves::{continue_move, start_move, try_payment},
+    refunds,
     tills::{issue_invoice, start_shop},
 };
 
@@ -69,6 +70,34 @@ async fn payment_to_itself_is_no_sale_on_any_copy() {
             assert_eq!(totals.sales.0, 105, "{kind:?}");
             assert!(totals.other_income.0 > 0, "{kind:?}");
             assert_eq!(totals.other_income, totals.payments, "{kind:?}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn refund_of_a_payment_to_itself_is_no_return_on_any_copy() {
+    for kind in [WalletKind::Scan, WalletKind::Light] {
+        let world = World::start().await;
+        let shop = world.create_funded_wallet_of(kind, 100).await;
+        let request = shop.issue_request(RequestKind::Standing).await;
+        assert_eq!(try_payment(&shop, "float", &request).await, "settled");
+        world.wait_for_epochs(2).await;
+        shop.sync().await.unwrap();
+        let payments = shop.list_payments().await.unwrap();
+        let income = (payments.iter())
+            .find(|payment| payment.direction == Direction::Incoming && payment.amount == 5);
+        let terms = RefundTerms {
+            payee: Some(world.create_payee(REMOTE_SHARD)),
+            ..refunds::build_terms(income.unwrap().receipt().unwrap(), 2)
+        };
+        refunds::pay_refund(&shop, terms).await.unwrap();
+        world.wait_for_epochs(2).await;
+        for device in [&shop.import_viewing_key().await, &shop] {
+            device.sync().await.unwrap();
+            let statement = device.sales().build_statement(SalesScope::default()).await;
+            let totals = statement.unwrap().totals;
+            assert_eq!(totals.returned.unwrap().0, 0, "{kind:?}");
+            assert_eq!((totals.sales.0, totals.payments.0), (100, 7), "{kind:?}");
         }
     }
 }

@@ -76,11 +76,16 @@ impl Store<'_> {
             Some(receipt) if payment.direction == Direction::Outgoing => self.find_sale(receipt)?,
             _ => None,
         };
-        let (mut category, amount) = select_category(self.account, payment, receipt.is_some());
-        if category == Category::Sale && self.is_self_payment(payment)? {
-            category = Category::OtherIncome;
-        }
-        let sale = (sale.as_ref()).or((category == Category::Sale).then_some(payment));
+        let is_return = match &sale {
+            Some(sale) => {
+                let is_return = self.find_returned_receipt(sale)?.is_some();
+                self.classify_entry(sale, is_return)?.0 == Category::Sale
+            }
+            None => receipt.is_some(),
+        };
+        let (category, amount) = self.classify_entry(payment, is_return)?;
+        let sale = (sale.as_ref().filter(|_| is_return))
+            .or((category == Category::Sale).then_some(payment));
         let till = sale.map(|sale| self.find_till_of_sale(sale)).transpose()?;
         self.sql.execute_statement(
             "REPLACE INTO book_entries VALUES (?1, ?2, ?3, ?4, ?5, ?6)",
@@ -92,7 +97,25 @@ impl Store<'_> {
                 &amount,
                 &payment.fee,
             ],
-        )
+        )?;
+        // A refund is booked as a return until its entry is known to be other income.
+        if category == Category::OtherIncome
+            && let Some(receipt) = payment.receipt()
+        {
+            for (sequence, refund) in self.select_sale_refunds(receipt)? {
+                self.update_books(sequence, &refund)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn classify_entry(&self, payment: &Payment, is_return: bool) -> Result<(Category, u64)> {
+        Ok(match select_category(self.account, payment, is_return) {
+            (Category::Sale, amount) if self.is_self_payment(payment)? => {
+                (Category::OtherIncome, amount)
+            }
+            entry => entry,
+        })
     }
 
     fn is_self_payment(&self, payment: &Payment) -> Result<bool> {

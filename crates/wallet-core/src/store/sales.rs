@@ -95,14 +95,22 @@ impl Store<'_> {
 
     /// Returns every attempt to refund the sale with `receipt`, oldest first.
     pub fn list_sale_refunds(&self, receipt: ReceiptNumber) -> Result<Vec<Payment>> {
+        let refunds = self.select_sale_refunds(receipt)?.into_iter();
+        Ok(refunds.map(|(_, refund)| refund).collect())
+    }
+
+    /// Like [`Self::list_sale_refunds`], with the sequence of each entry.
+    pub(super) fn select_sale_refunds(
+        &self,
+        receipt: ReceiptNumber,
+    ) -> Result<Vec<(i64, Payment)>> {
         let first_id = receipt.to_lock_id();
         let last_id: PaymentId = (format!("{first_id}-~").parse()).expect("the text is short");
-        let mut refunds: Vec<Payment> = self.sql.query_rows(
-            "SELECT payment FROM payments WHERE id BETWEEN ?1 AND ?2 ORDER BY +sequence",
+        let mut refunds = self.select_payments(
+            "SELECT sequence, payment FROM payments WHERE id BETWEEN ?1 AND ?2 ORDER BY +sequence",
             &[&Blob(first_id), &Blob(last_id)],
-            |row| row.get_blob(0),
         )?;
-        refunds.retain(|refund| ReceiptNumber::from_refund_id(&refund.id) == Some(receipt));
+        refunds.retain(|(_, refund)| ReceiptNumber::from_refund_id(&refund.id) == Some(receipt));
         Ok(refunds)
     }
 
