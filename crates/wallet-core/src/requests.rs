@@ -161,6 +161,7 @@ pub(crate) fn build_entry(store: &Store, id: &PaymentId, uri: &PaymentUri) -> Re
 
 /// Rule FENCE-4: reads every payment to the id of `terms`, and tells whether that has moved the cursor.
 /// Fails if that is impossible for a new invoice, because another copy's sale could count for it.
+/// The same holds for a light wallet's new standing request, whose tag key an earlier payment determines.
 async fn sync_before_request(
     context: &Context,
     backend: &dyn Backend,
@@ -170,7 +171,8 @@ async fn sync_before_request(
     let id = terms.id.clone();
     let stored = context.read_store(move |store| store.read_request(&id));
     let is_stored = stored.await?.is_some();
-    if origin == IdOrigin::NewSale || (!is_stored && terms.kind == RequestKind::Standing) {
+    let depends_on_payments = terms.kind == RequestKind::Invoice || context.account.is_light();
+    if origin == IdOrigin::NewSale || !(is_stored || depends_on_payments) {
         return Ok(false);
     }
     let is_stale = match backend.sync_before_request().await {

@@ -56,7 +56,7 @@ impl AddressArguments {
                 memo: None,
                 lifetime: None,
             };
-            let entry = wallet.create_request(terms).await?;
+            let entry = wallet.create_new_sale(terms).await?;
             if entry.linkable {
                 print_progress(messages::LINKABLE_REQUEST_WARNING);
             }

@@ -146,3 +146,24 @@ async fn restored_wallet_repeats_a_paid_standing_request() {
     let repeated_uri = restored.create_request(terms).await.unwrap().uri;
     assert!(repeated_uri == uri, "the id has another request");
 }
+
+#[tokio::test(start_paused = true)]
+async fn unsynced_device_repeats_a_paid_standing_request() {
+    let world = World::start().await;
+    let phone = world.create_wallet().await;
+    let laptop = phone.restore_mnemonic(ReadMethod::Query).await;
+    laptop.sync().await.unwrap();
+    // The repeated request must not have the first free index.
+    phone.issue_request(Standing).await;
+    let terms = RequestTerms {
+        kind: Standing,
+        amount: None,
+        ..crate::orders::build_terms(1)
+    };
+    let uri = phone.create_request(terms.clone()).await.unwrap().uri;
+    let request = PaymentUri::parse_payee(&uri, phone.genesis().id()).unwrap();
+    world.pay_request(&request, 5).await;
+    let repeated = laptop.create_request(terms).await.unwrap();
+    assert!(repeated.uri == uri, "the id has another request");
+    assert_eq!(repeated.received.0, 5);
+}

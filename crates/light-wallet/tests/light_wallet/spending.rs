@@ -138,7 +138,7 @@ async fn payroll_needs_one_gateway_a_day_after_the_last_sync() {
 /// Known issue: the scan through one gateway ends after 128 MiB.
 ///
 /// Trigger: Fewer than 4 operators serve tables, and the ledger has grown by 128 MiB since the last sync.
-/// Effect: A light wallet's payroll, sweep and invoices with a chosen id fail.
+/// Effect: A light wallet's payroll, sweep and requests with a chosen id fail.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "GatewaysFailed")]
 async fn payroll_needs_one_gateway_after_much_traffic() {

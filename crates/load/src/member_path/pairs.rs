@@ -108,7 +108,7 @@ impl WalletPairs {
                 memo: None,
                 lifetime: None,
             };
-            let uri = wallet.create_request(terms).await?.uri;
+            let uri = wallet.create_new_sale(terms).await?.uri;
             pairs.push(Pair {
                 payer,
                 payee,
