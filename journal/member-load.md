@@ -101,6 +101,9 @@ A second run of the last version had 250 payments/s and no production wallet, on
 The whole process peaked at 826 MB for 7,500 waits, or 110 KB each, and about 90 KB without the fixed state. A daily sync took 35 core-ms on this small ledger, or 0.8 for each payment, so we left
 the syncs with the production wallet.
 
+With both fixes below and the product's later changes, one run at 250 payments/s and 2% production wallets added 5.5 core-ms for each payment, without a failure. Its cores were not exclusive.
+Storeless payers lagged by 130 ms at p99, and production payers by 20 ms, so only the production wallets' latencies should be quoted.
+
 On 32 generators at 5,000 payments/s with 10% production wallets, a payment added 17 core-ms. That build had the bug below. The two kinds agreed while the gateways degraded:
 
 | | Production | Storeless |
