@@ -104,7 +104,8 @@ impl JobQueue {
 
     /// Fails if the process has no time for the queries of a further manifest.
     pub fn admit_manifest(&self, is_first_call: bool) -> Result<(), ApiError> {
-        if !(self.backlog).admit_manifest(is_first_call, Instant::now(), rand::random()) {
+        let probability = (self.backlog).get_refusal_probability(is_first_call, Instant::now());
+        if rand::random_bool(probability) {
             self.state
                 .workers
                 .metrics
