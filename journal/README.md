@@ -83,7 +83,8 @@ Write one file for each design decision, and list it here. Each new bug gets its
 - [Tree paths for wallets that do not scan](spend-context.md)
 - [Tables and private queries](tables.md). **Its query shapes are superseded by [sync-queries](sync-queries.md).**
 - [The kernel of table queries](table-kernel.md)
-- [Cheaper queries for a sync](sync-queries.md)
+- [Cheaper queries for a sync](sync-queries.md). **Its passes are superseded by [syncs-at-the-peak](syncs-at-the-peak.md).**
+- [Syncs at the peak](syncs-at-the-peak.md)
 - [Certified records at a constant rate](certified-records.md)
 - [The collapse of record streams](record-overload.md)
 - [Tail tables: waits while a shard is not minted](tail-tables.md)
