@@ -167,7 +167,7 @@ impl Operators {
     fn count_failed_peer_calls(&self) -> u64 {
         let count_cause =
             |cause| self.sum_metric(&format!("table_failures_total{{cause=\"{cause}\"}}"));
-        ["peer_failed", "peer_silent", "peer_slow"]
+        ["peer_failed", "peer_late", "peer_silent", "peer_slow"]
             .map(count_cause)
             .iter()
             .sum()
