@@ -2,18 +2,25 @@
 //!
 //! At the peak, a build takes tens of milliseconds and every sync needs it. If the waiting requests
 //! blocked in the cache, they would hold all permits, and stop the passes and every other build.
+//!
+//! An old window may have left the cache, and its build takes up to seconds. Reads of old windows therefore run
+//! one at a time. Otherwise delayed syncs would delay all others until their windows were old too.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use shardnote_api::ApiError;
-use tokio::sync::watch;
+use tokio::sync::{Semaphore, SemaphorePermit, watch};
+use tokio::time::timeout;
 
 use super::caller::Caller;
 use crate::monitoring::WorkloadMetrics;
 
 /// About as many as the cache keeps. A request for an older window blocks in the cache.
 const MAX_WINDOW_COUNT: usize = 32;
+/// A window is old once this many later ones are built.
+const RECENT_WINDOW_COUNT: usize = 16;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum BuildState {
@@ -25,6 +32,8 @@ enum BuildState {
 pub struct WindowBuilds {
     /// By the end of the window.
     states: Mutex<BTreeMap<u64, watch::Sender<BuildState>>>,
+    old_window_permits: Semaphore,
+    epoch: Duration,
     metrics: Arc<WorkloadMetrics>,
 }
 
@@ -38,9 +47,11 @@ impl Drop for BuildGuard {
 }
 
 impl WindowBuilds {
-    pub fn new(metrics: Arc<WorkloadMetrics>) -> Self {
+    pub fn new(epoch: Duration, metrics: Arc<WorkloadMetrics>) -> Self {
         Self {
             states: Mutex::default(),
+            old_window_permits: Semaphore::new(1),
+            epoch,
             metrics,
         }
     }
@@ -53,6 +64,7 @@ impl WindowBuilds {
         window_end: u64,
         mut read: impl FnOnce() -> Result<T, ApiError> + Send + 'static,
     ) -> Result<T, ApiError> {
+        let _permit = self.admit_read(window_end).await?;
         let state = self.get_state(window_end);
         loop {
             let mut states = state.subscribe();
@@ -64,6 +76,28 @@ impl WindowBuilds {
                 Err(unused_read) => read = unused_read,
             }
         }
+    }
+
+    /// Returns the permit for an old window. After an epoch without one, the window counts as expired, so
+    /// the wallet starts again with a current manifest.
+    async fn admit_read(&self, window_end: u64) -> Result<Option<SemaphorePermit<'_>>, ApiError> {
+        if self.count_later_windows(window_end) < RECENT_WINDOW_COUNT {
+            return Ok(None);
+        }
+        let permit = timeout(self.epoch, self.old_window_permits.acquire()).await;
+        permit.map(Result::ok).map_err(|_| {
+            self.metrics.table_failures.count_event("old_window");
+            ApiError::NotFound {
+                detail: format!("the gateway has no time to build window_end={window_end} again"),
+            }
+        })
+    }
+
+    fn count_later_windows(&self, window_end: u64) -> usize {
+        let states = self.states.lock().expect("no holder panics");
+        (states.range(window_end..))
+            .filter(|(end, state)| **end > window_end && *state.borrow() == BuildState::Complete)
+            .count()
     }
 
     fn get_state(&self, window_end: u64) -> watch::Sender<BuildState> {
@@ -116,9 +150,24 @@ fn try_read<T, F: FnOnce() -> Result<T, ApiError>>(
 mod tests {
     use super::*;
 
+    #[tokio::test(start_paused = true)]
+    async fn a_read_of_an_old_window_delays_only_other_old_ones() {
+        let builds = WindowBuilds::new(Duration::from_secs(1), Arc::default());
+        for window_end in 1..=RECENT_WINDOW_COUNT as u64 + 2 {
+            let result = try_read(builds.get_state(window_end), &builds.metrics, || Ok(()));
+            assert!(result.unwrap().is_ok());
+        }
+        let permit = builds.admit_read(1).await.unwrap();
+        assert!(builds.admit_read(3).await.is_ok());
+        let result = builds.admit_read(2).await;
+        assert!(matches!(result, Err(ApiError::NotFound { .. })));
+        drop(permit);
+        assert!(builds.admit_read(2).await.is_ok());
+    }
+
     #[test]
     fn only_one_read_runs_until_one_has_succeeded() {
-        let builds = WindowBuilds::new(Arc::default());
+        let builds = WindowBuilds::new(Duration::from_secs(1), Arc::default());
         let can_read = |window_end| {
             let result = try_read(builds.get_state(window_end), &builds.metrics, || Ok(()));
             result.unwrap().is_ok()

@@ -12,6 +12,8 @@ const MAX_UNPACED_OUTPUT_COUNT: u64 = 1 << 14;
 const LOAD_EPOCHS: u64 = 30;
 /// The most windows that an entry gateway offers in an epoch's duration under load.
 const WINDOWS_PER_EPOCH: u32 = 2;
+/// A new manifest gets one of this many newest windows. The cache has about 30, so that its queries find it there.
+const CURRENT_WINDOW_COUNT: usize = 6;
 
 #[derive(Clone, Copy)]
 pub(super) struct Seal {
@@ -97,16 +99,36 @@ impl Seals {
             .filter(|seal| seal.leaf_count == leaf_count)
     }
 
-    /// Returns the end of the first offered window that reaches `min_leaf_count`. If that seal has
-    /// expired, as for a shard that is cut off from the root, it returns the end of the newest.
+    /// Returns the end of the first offered window that reaches `min_leaf_count`. If that is not a current
+    /// one, as for a sync that starts again or a shard that is cut off from the root, it returns the end of the newest.
     pub fn select_window_end(&self, min_leaf_count: u64) -> Option<u64> {
-        let mut offered_seals = self
-            .list_seals_from(min_leaf_count)
-            .filter(|seal| seal.is_offered);
-        let seal = match self.find_seal(min_leaf_count) {
-            Some(_) => offered_seals.next(),
-            None => offered_seals.next_back(),
+        let offered_seals = (self.list_seals_from(min_leaf_count)).filter(|seal| seal.is_offered);
+        let newest_seals = Vec::from_iter(offered_seals.rev().take(CURRENT_WINDOW_COUNT + 1));
+        let seal = match newest_seals.len() <= CURRENT_WINDOW_COUNT {
+            true => newest_seals.last(),
+            false => newest_seals.first(),
         };
         Some(seal?.leaf_count)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_checkpoint_before_the_current_windows_gets_the_newest() {
+        let create_seal = |leaf_count| Seal {
+            epoch: leaf_count,
+            time_ms: 0,
+            first_position: leaf_count - 1,
+            leaf_count,
+            output_count: 1,
+            is_offered: true,
+        };
+        let mut seals = Seals::new(1000);
+        seals.seals.extend((3..=20).map(create_seal));
+        let ends = [1, 14, 15, 20, 21].map(|leaf_count| seals.select_window_end(leaf_count));
+        assert_eq!(ends, [Some(20), Some(20), Some(15), Some(20), None]);
     }
 }
