@@ -396,9 +396,7 @@ impl Backend for LightBackend {
             let is_gap_exhausted = move |store: &Store| issue::is_gap_exhausted(store, kind);
             let result = match self.context().read_store(is_gap_exhausted).await? {
                 true => self.sync_since(self.monotonic_time()).await,
-                // Rule MOVE-3: a standing request is paid for years.
-                false if kind == RequestKind::Standing => self.look_for_move().await,
-                false => Ok(()),
+                false => self.look_for_move().await,
             };
             match result {
                 Err(error) if error.is_gateway_failure() => Ok(()),

@@ -112,7 +112,6 @@ async fn wallet_without_a_gateway_still_gives_its_address() {
 /// Trigger: A light wallet moves while its server or web app runs on another device.
 /// Effect: Until its next sync, within 60 epochs, that device still issues invoices for new sales.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the running copy has issued an invoice")]
 async fn running_light_copy_issues_no_invoice_just_after_a_move() {
     let world = World::start().await;
     let old = world.create_funded_wallet(100).await;
