@@ -75,7 +75,9 @@ impl Backlog {
         let [current_rate, mean_rate] = state.sync_rates;
         let is_recovering = (state.last_delay_time).is_some_and(|time| now - time < periods[1]);
         if random_fraction < probability
-            || is_recovering && current_rate > mean_rate * MAX_RATE_FACTOR + MIN_SYNCS_PER_EPOCH
+            || is_recovering
+                && !shardnote_pir::operator::is_disabled("recovery")
+                && current_rate > mean_rate * MAX_RATE_FACTOR + MIN_SYNCS_PER_EPOCH
         {
             return false;
         }

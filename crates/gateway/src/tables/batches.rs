@@ -15,7 +15,9 @@ const BASE_INTERVAL: Duration = Duration::from_nanos(6400);
 /// Returns the least time between the starts of two passes over `byte_count` bytes: 0.3 s for the notes of a
 /// normal day, and 0.06 s for its tags. For a given sum of a sync's delays, square roots read the fewest bytes.
 pub fn get_pass_interval(byte_count: usize) -> Duration {
-    BASE_INTERVAL.mul_f64((byte_count as f64).sqrt())
+    BASE_INTERVAL.mul_f64(
+        f64::from(!shardnote_pir::operator::is_disabled("interval")) * (byte_count as f64).sqrt(),
+    )
 }
 
 /// Groups jobs with equal keys into batches, in the order of their first jobs.

@@ -104,7 +104,9 @@ impl JobQueue {
 
     /// Fails if the process has no time for the queries of a further manifest.
     pub fn admit_manifest(&self, is_first_call: bool) -> Result<(), ApiError> {
-        if !(self.backlog).admit_manifest(is_first_call, Instant::now(), rand::random()) {
+        if !(self.backlog).admit_manifest(is_first_call, Instant::now(), rand::random())
+            && !shardnote_pir::operator::is_disabled("admission")
+        {
             self.state
                 .workers
                 .metrics
@@ -169,7 +171,9 @@ impl QueueState {
     fn run_pass(&self, mut batch: Batch<Option<PassKey>, (Job, QueuedJob)>) {
         (batch.jobs).retain(|(_, queued_job)| !queued_job.reply.is_closed());
         let (jobs, queued_jobs): (Vec<_>, Vec<_>) = batch.jobs.into_iter().unzip();
-        let pool = (batch.byte_count > MAX_SERIAL_PASS_BYTES).then_some(&self.pool);
+        let pool = (batch.byte_count > MAX_SERIAL_PASS_BYTES
+            && !shardnote_pir::operator::is_disabled("pool"))
+        .then_some(&self.pool);
         let answers = (self.workers.metrics.table_passes)
             .measure_pass(jobs.len(), || self.tables.answer_jobs_in_pool(pool, jobs));
         self.lock_batches().finish_batch(batch.key);

@@ -245,7 +245,9 @@ impl TableCache {
         let excess_keys = Vec::from_iter(temporary_keys.drain(..excess_count));
         drop(temporary_keys);
         for key in excess_keys {
-            if let Some((CacheKey::NoteTable { .. }, value)) = self.entries.remove(&key) {
+            if let Some((CacheKey::NoteTable { .. }, value)) = self.entries.remove(&key)
+                && !super::is_disabled("reuse")
+            {
                 self.recycle_rows(value);
             }
         }

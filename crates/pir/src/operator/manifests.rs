@@ -227,7 +227,8 @@ impl Tables {
         }
         Ok(TagRange {
             day: None,
-            first_page: window_end.saturating_sub(1) / self.geometry.page_size(),
+            first_page: (window_end.saturating_sub(1) / self.geometry.page_size())
+                .saturating_sub(5 * u64::from(super::is_disabled("window"))),
             end: window_end,
             is_closed: false,
         })

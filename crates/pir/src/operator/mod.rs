@@ -65,3 +65,10 @@ pub enum TableError {
 }
 
 type Result<T> = std::result::Result<T, TableError>;
+
+/// Tells whether `SHARDNOTE_WITHOUT` names the change `name`, to measure its own gain.
+pub fn is_disabled(name: &str) -> bool {
+    static NAMES: std::sync::LazyLock<String> =
+        std::sync::LazyLock::new(|| std::env::var("SHARDNOTE_WITHOUT").unwrap_or_default());
+    NAMES.split(',').any(|other| other == name)
+}

@@ -24,7 +24,7 @@ pub(super) fn allocate_rows(byte_count: usize) -> Vec<u8> {
         const HUGE_PAGE_SIZE: usize = 2 << 20;
         let offset = rows.as_ptr().align_offset(HUGE_PAGE_SIZE);
         let (pages, _) = (rows.get(offset..).unwrap_or_default()).as_chunks::<HUGE_PAGE_SIZE>();
-        if !pages.is_empty() {
+        if !pages.is_empty() && !super::is_disabled("huge") {
             let address = pages.as_ptr().cast_mut().cast();
             // SAFETY: the range is within `rows`, and this advice changes no byte, also if it fails.
             unsafe { libc::madvise(address, size_of_val(pages), libc::MADV_HUGEPAGE) };

@@ -52,8 +52,14 @@ impl Seals {
         let recent_seals = self.seals.iter().rev().take_while(is_recent);
         let is_paced =
             recent_seals.map(|seal| seal.output_count).sum::<u64>() > MAX_UNPACED_OUTPUT_COUNT;
-        let get_interval =
-            |time_ms: u64| time_ms / self.epoch_ms.div_ceil(WINDOWS_PER_EPOCH.into());
+        let get_interval = |time_ms: u64| {
+            time_ms
+                / self.epoch_ms.div_ceil(if super::is_disabled("frequency") {
+                    1
+                } else {
+                    WINDOWS_PER_EPOCH.into()
+                })
+        };
         let previous_interval = self.seals.back().map(|seal| get_interval(seal.time_ms));
         self.seals.push_back(Seal {
             epoch: epoch.epoch,
