@@ -104,7 +104,9 @@ impl Seals {
     pub fn select_window_end(&self, min_leaf_count: u64) -> Option<u64> {
         let offered_seals = (self.list_seals_from(min_leaf_count)).filter(|seal| seal.is_offered);
         let newest_seals = Vec::from_iter(offered_seals.rev().take(CURRENT_WINDOW_COUNT + 1));
-        let seal = match newest_seals.len() <= CURRENT_WINDOW_COUNT {
+        let is_current =
+            newest_seals.len() <= CURRENT_WINDOW_COUNT && self.find_seal(min_leaf_count).is_some();
+        let seal = match is_current {
             true => newest_seals.last(),
             false => newest_seals.first(),
         };
