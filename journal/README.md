@@ -97,6 +97,7 @@ Write one file for each design decision, and list it here. Each new bug gets its
 ### Payments and wallets
 
 - [The scan wallet](wallet.md)
+- [The cost of a member payment in the wallet](wallet-cpu.md)
 - [A wallet core without I/O](wallet-core.md)
 - [Paying each wage once](payment-locks.md)
 - [Only an id identifies a payment, and a cancellation makes `unpaid` final](payment-ids-and-cancellation.md)
@@ -146,6 +147,7 @@ Write one file for each design decision, and list it here. Each new bug gets its
 - [Carrying the peak at full size](scale.md)
 - [Full-size runs of release 0.4.0](full-size-runs.md)
 - [Where the time goes](where-the-time-goes.md)
+- [The member path at the peak](member-path-at-the-peak.md)
 - [Performance of releases 0.1.0 to 0.3.0](performance-before-0.4.0.md)
 - [The gateway tier at 64 shards](gateways-at-full-size.md)
 - [Slow links, slow disks and power loss on separate machines](slow-links-and-power-loss.md)

@@ -54,8 +54,8 @@ The build was 9755518e with the first versions of the storeless generator and of
 Serving and sync processes kept 256 MiB of recent blocks, which is 17 s at the peak, and queried ingest for older ones. Those queries delayed ingest's
 feed, so more blocks left the window before they were used. No test on one machine had filled that window.
 
-The checker also reported about 130 payees that showed more than the ledger had settled. The probable cause was the storeless payee, which added a
-record that came both from a tail table and from a regular one.
+The checker also reported about 130 payees that showed more than the ledger had settled. The storeless payee had added a record that came
+both from a tail table and from a regular one. A production wallet counts it once, and the third run had no such report.
 
 ## Questions for the third run
 
@@ -64,3 +64,49 @@ Only many machines fill the window of recent blocks while thousands of wallets w
 1. Do 5,000 member payments/s hold for 3 minutes, also while a site and its operator are cut off?
 2. Do waits and syncs now survive the outages of the root and of a zone, rolling restarts and a power loss?
 3. What stops a higher rate?
+
+## The third run: 5,000/s, with failures
+
+730 nodes ran on 90 hosts, beside 32 generators. Each operator had 8 serving and 4 sync machines, and 4 ingest partitions with 2 copies on 4 cores.
+The builds had no LTO. The cluster had 1,436 cores for 30 minutes, and cost 723 core-hours. The median host lost 0.3 to 1.3 cores to steal, and the worst 4.3.
+No load had a violation of supply, double spending, durability or a wallet's view.
+
+| Load | Build | Result |
+|---|---|---|
+| 5,000/s for 180 s, a site cut off for 60 s | 9fff01d3 | [Old windows](bugs/old-windows-stop-all-syncs.md) stopped the syncs: 12,148 of 20,833 failed. Two generators collapsed |
+| The same | b04aec7b | 795 of 20,839 syncs failed. One generator collapsed. [performance.md](../docs/performance.md) has the figures |
+| 2,500/s, the root down for 45 s and a zone for 30 s | 9fff01d3 | No wait missed a payment because of the root. 1,644 did around the zone's outage, and 998 of 10,709 syncs failed after it |
+| 2,500/s, three sites' nodes restarted in turn, then a power loss | b04aec7b | No wait missed a payment in the restarts. 22,705 did around the power loss, and 1,096 of 4,920 syncs failed |
+
+The last load was a shortened schedule of 85 s. We did not try a rate above 5,000/s, because that one still failed.
+
+1. **The fix of old windows has one pair of runs.** Queries fell to 1,000 in 10 s without it, and stayed above 22,000 with it. The second run also had
+   3 instead of 5% production wallets, and the earlier build had a rate limit on syncs that was then removed.
+2. **The root's outage no longer fails members.** Same-shard payments showed `paid` at a p99 of 2.4 s, with 168 to 275 KB against 238. In the 5 s after
+   the root's return, that p99 was 11 s. Wallets refused cross-shard payments for 17 s after the restart, and 358 transfers were refused instead of about 62,000.
+3. **The generator's ordinary transfers do not apply WALLET-3.** About 24,700 settled late outside the declared outages. The examples that we read were due 10 s after
+   the root's restart, and took up to 7 s. Nodes [now accept](bugs/catch-up-refuses-same-shard-transfers.md) such transfers, which 0.4.0 refused.
+4. **A generator that falls behind does not recover.** Its wallets time out, open further connections and reach the limit of 20,000 descriptors. Its host had
+   0.5 idle cores at that time. The failures of the other 31 generators were 28 waits and 500 syncs.
+
+The open faults have their own files: [a zone's return](bugs/zone-return-starts-a-sync-in-every-wait.md) and
+[a power loss](bugs/waits-miss-payments-after-a-power-loss.md).
+
+## Against 0.4.0 on one machine
+
+`load --shards 2 --gateways 5 --serving-processes 1 --ingest-copies 1 --rate 600 --member-rate 60 --seconds 40 --epoch-ms 1000 --proving-delay-ms 300`
+ran on 32 otherwise idle cores, with 14 for nodes, 8 for gateways and 10 for the generator. The builds alternated 3 times, and nothing failed.
+
+| Range of 3 runs | 215f4da | 911faf98 |
+|---|---|---|
+| Pay to `paid`: p50; p99 | 441 to 447; 694 to 707 ms | 420 to 424; 663 to 673 ms |
+| Bytes of a payment | 173 to 174 KB | **176 to 177 KB** |
+| A sync: p50; the slowest of 55 | 628 to 748; 1,410 to 1,880 ms | 384 to 386; 733 to 765 ms |
+| Core-ms of a payment: serving; sync | 15.5 to 16.6; 6.7 to 12.2 | 14.4 to 15.0; 6.6 to 6.8 |
+| The same for the generator's production wallets | 59 to 64 | 50 to 51 |
+| Cores of all ingest processes without wallets | 0.79 to 0.82 | **0.83 to 0.86** |
+
+An earlier comparison at 1,500 transfers/s saturated the nodes, and showed no difference in `paid`. Tables are small in both, so neither shows the
+gain of the passes. Each change's own gain is in [record-bands](record-bands.md), [syncs-at-the-peak](syncs-at-the-peak.md),
+[tail-tables](tail-tables.md), [syncs-without-a-mint](syncs-without-a-mint.md), [gateway-costs](gateway-costs.md), [allocator](allocator.md),
+[wallet-cpu](wallet-cpu.md) and [member-load](member-load.md). Most have fewer than 3 alternating runs, on cores that builds shared.
