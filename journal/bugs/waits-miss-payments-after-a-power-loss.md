@@ -1,11 +1,15 @@
-# Waits miss payments after a power loss of all servers
+# Waits missed payments after a power loss of all servers
 
 Found in a [full-size run](../member-path-at-the-peak.md) with 2,500 member payments/s. All nodes and operators lost power in seconds 43 to 50, and were
 started in seconds 56 to 59. 22,705 waits ended unpaid although their payer had `settled`. 4,474 of them were due after second 60, and the last at second 80.
 Syncs were still timing out when the run ended at second 85. No saved payment was lost.
 
-**Cause.** Not established, because the power loss also ended the samplers. A serving process keeps record tables only in memory, so after a restart every open
-wait needs a complete sync. That is 75,000 syncs at once, where the operators otherwise get 58 a second.
+**Cause.** A restarted serving process read only the newest 8 seals and the newest 8 blocks of each shard. It refused every older wait as expired, and each
+such wallet ran a complete sync. That is 75,000 syncs at once, where the operators otherwise get 58 a second.
 
-**Open,** without a test. Record tables that can be built again from the archive would remove that fallback, and that of
-[a zone's return](zone-return-starts-a-sync-in-every-wait.md).
+**Fix.** Rule RECORD-12: the process [builds the earlier tables](../record-backfill.md) that streams ask for, once for all of them.
+
+**Test.** `wait_continues_after_a_restart_of_all_operators` and `wait_reads_the_unminted_batches_from_before_a_restart_of_all_operators`.
+
+**Cost.** After a restart, ingest serves up to 35 epochs of seals and 512 batches of each shard once more to each serving process. A wait from before the
+restart gets no record until its tables are built.

@@ -1,6 +1,7 @@
 //! Serves waiting wallets with certified records, as their entry gateway or as a peer.
 //! `docs/records.md` describes the design.
 
+mod backfill;
 mod cohorts;
 mod feed;
 mod load;
@@ -37,9 +38,10 @@ use shardnote_protocol::network::Network;
 use shardnote_protocol::operator::OperatorKey;
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tonic::{Request, Response, Status};
 
+use self::backfill::Backfill;
 use self::cohorts::{CohortRunner, NewMember};
 use self::passes::PassQueue;
 use self::peers::CohortPeers;
@@ -70,6 +72,7 @@ struct RecordState {
     ledger: RwLock<RecentLedger>,
     /// It is locked before `ledger`.
     tails: Mutex<TailLedger>,
+    backfill: Backfill,
     created_at: Instant,
     /// Changes with each seal that adds a table.
     table_end: watch::Sender<u64>,
@@ -156,6 +159,9 @@ impl RecordState {
             }
         }
         let mut ledger = self.write_ledger();
+        if let Some(position) = seal.get_start_position() {
+            self.backfill.restart(seal.epoch(), position);
+        }
         let _old_tables = ledger.append_seal(seal, self.measure_age());
         let end = ledger.get_table_end();
         drop(ledger);
@@ -180,6 +186,8 @@ impl RecordService {
         let service = Self::new(network, operator_key, client_options, workers, tasks);
         tasks.spawn(feed::follow_seals(ledger.clone(), service.state.clone()));
         let (ledger, state) = (ledger.clone(), service.state.clone());
+        tasks.spawn(backfill::rebuild_tables(ledger.clone(), state.clone()));
+        tasks.spawn(backfill::read_batches(ledger.clone(), state.clone()));
         chains.add_following_part(move |chain| match chain {
             ChainId::Shard(shard) => Some(Box::pin(feed::follow_shard(
                 ledger.clone(),
@@ -207,6 +215,7 @@ impl RecordService {
             catch_up_deadline_ms: AtomicU64::new(0),
             backlog_end: AtomicU64::new(0),
             tails: Mutex::new(TailLedger::new(epoch)),
+            backfill: Backfill::default(),
             created_at: Instant::now(),
             epoch,
             metrics: workers.metrics.clone(),
@@ -312,7 +321,18 @@ impl RecordService {
             let admission = conditions.check_admission(&request.peers);
             matches!(admission, Admission::Start | Admission::ReplacePeer(_))
         });
-        drop(timeout(self.state.epoch * DOWN_EPOCH_PERCENTAGE / 100, decision).await);
+        let deadline = Instant::now() + self.state.epoch * DOWN_EPOCH_PERCENTAGE / 100;
+        let local_position = request.tail_position.min(request.counts.local);
+        let leaves = [(None, request.next_position), (Some(shard), local_position)];
+        if (timeout_at(deadline, self.state.wait_for_leaves(&leaves)).await).is_err() {
+            self.count_refusal("not_ready");
+            let detail = format!(
+                "the gateway is still building the tables from next_position={}",
+                request.next_position
+            );
+            return Err(ApiError::NotFound { detail });
+        }
+        drop(timeout_at(deadline, decision).await);
         if !self.state.read_ledger().can_start_stream(request) {
             return Ok(Some(self.stream_checkpoints(request)));
         }
@@ -426,6 +446,8 @@ impl records_server::Records for RecordService {
         );
         let open_cohort = move || identity.open_cohort(&request).map_err(convert_error);
         let shares = quota.run_read(open_cohort).await?;
+        let leaves = [(None, shares.first_position())];
+        drop(timeout(self.state.epoch, self.state.wait_for_leaves(&leaves)).await);
         let messages = self.passes.stream_answers(shares).map(move |message| {
             let _ = &reservation;
             Ok(Payload::from_value(&message?))

@@ -119,6 +119,10 @@ impl TailService {
         request: TailRequest,
     ) -> Result<Payload, ApiError> {
         let (slot_count, service) = (request.count_slots().map_err(convert_error)?, self.clone());
+        // The entry gateway repeats the request for a table that is missing.
+        for (range, _) in (request.tables.iter()).filter(|(range, _)| range.shard.is_some()) {
+            (self.state).request_leaf(range.shard, range.positions.start);
+        }
         let answer = move || {
             let pass =
                 || (service.answerer).answer_request(&identity, &request, &service.state.tails);

@@ -10,6 +10,7 @@ use shardnote_pir::{
     CohortRequest, Operators, Record, RecordQuery, RecordReader, RecordReply, RecordRequest,
     TailRequest,
 };
+use shardnote_protocol::encryption::CompactOutput;
 use shardnote_protocol::tag::LookupKey;
 use shardnote_protocol::witness::TreeKind;
 
@@ -188,6 +189,97 @@ async fn streams_the_record_of_an_unminted_batch() {
         matches!(&error, Err(ApiError::Rejected { detail }) if detail.contains("operator")),
         "{error:?}"
     );
+}
+
+/// Returns the first record of `key`, and panics on a reply after which a wallet would sync.
+async fn read_record_without_sync(
+    operators: &OperatorNetwork,
+    mut reader: RecordReader,
+    key: LookupKey,
+) -> Record {
+    let record = wait_until(async || {
+        let (query, request) = create_request(operators, &reader, key, DEFAULT_PEERS);
+        let client = &operators.entry_gateway().client;
+        let mut replies = client.follow_records(&request).await.ok()?;
+        loop {
+            let reply = replies.next().await?.ok()?;
+            assert_ne!(reply, RecordReply::Expired);
+            if let RecordReply::Update(update) = reply {
+                assert!(!update.has_tail_gap, "the stream has skipped a batch");
+                let progress = reader.accept_update(&query, *update, |checkpoint| {
+                    checkpoint.verify(&operators.network.genesis, SHARD).is_ok()
+                });
+                if let Some(record) = progress.unwrap().records.pop() {
+                    return Some(record);
+                }
+            }
+        }
+    });
+    record.await
+}
+
+/// Returns an output of the newest batch of [`SHARD`].
+fn get_newest_output(operators: &OperatorNetwork) -> CompactOutput {
+    let blocks = operators.network.ledger.chains[&SHARD_CHAIN].blocks.iter();
+    let transaction = blocks.flat_map(|block| block.body.transactions()).last();
+    transaction.unwrap().effects.outputs[1].compact.clone()
+}
+
+/// Rule RECORD-12. The stream needs several steps of seals and of batches.
+#[tokio::test]
+async fn wait_continues_after_a_restart_of_all_operators() {
+    let mut operators = OperatorNetwork::start().await;
+    let reader = create_reader(&operators).await;
+    operators.gateways = Default::default();
+    operators.network.run_epochs(1);
+    let output = get_newest_output(&operators);
+    operators.network.run_epochs(30);
+    // The first start only fills the archives.
+    for _ in 0..2 {
+        operators.start_gateways(0..4).await;
+    }
+    let key = output.recover_lookup_key().unwrap();
+    let record = read_record_without_sync(&operators, reader, key).await;
+    assert_eq!(
+        (record.tree, record.output.commitment),
+        (TreeKind::Receipt, output.commitment)
+    );
+}
+
+/// Rules RECORD-9 and RECORD-12.
+#[tokio::test]
+async fn wait_reads_the_unminted_batches_from_before_a_restart_of_all_operators() {
+    let mut operators = OperatorNetwork::start().await;
+    let reader = create_reader(&operators).await;
+    operators.network.save_payments(SHARD, 3);
+    let output = get_newest_output(&operators);
+    (0..30).for_each(|_| operators.network.save_payments(SHARD, 1));
+    operators.network.publish_blocks();
+    for gateway in operators.gateways.iter().flatten() {
+        operators.network.assert_follows_all(gateway).await;
+    }
+    operators.start_gateways(0..4).await;
+    let key = output.recover_lookup_key().unwrap();
+    let record = read_record_without_sync(&operators, reader, key).await;
+    assert_eq!(
+        (record.tree, record.output.commitment),
+        (TreeKind::Local, output.commitment)
+    );
+}
+
+/// Rule RECORD-12: no client can make a process read further back than a stream lasts.
+#[tokio::test]
+async fn restarted_operator_builds_no_table_that_is_older_than_a_stream() {
+    let mut operators = OperatorNetwork::start().await;
+    let reader = create_reader(&operators).await;
+    operators.network.run_epochs(50);
+    for _ in 0..2 {
+        operators.start_gateways(0..4).await;
+    }
+    let (_, request) = create_request(&operators, &reader, [7; 16], DEFAULT_PEERS);
+    let client = &operators.entry_gateway().client;
+    let mut replies = wait_until(async || client.follow_records(&request).await.ok()).await;
+    assert_eq!(replies.next().await, Some(Ok(RecordReply::Expired)));
 }
 
 #[tokio::test]

@@ -14,6 +14,7 @@ use crate::operators::{OperatorPool, QueryGroup};
 pub(super) enum Event {
     Heartbeat,
     Update(Box<RecordUpdate>),
+    /// The entry gateway has refused the stream, because it lacks the next table.
     Expired,
 }
 
@@ -25,6 +26,8 @@ pub(super) struct RecordStream {
     /// The mutex is never locked. It only makes the stream `Sync`.
     replies: Mutex<ResponseStream<RecordReply>>,
     first_event: Option<Event>,
+    /// The height of the checkpoint at which the stream has started, once it has a reply.
+    start_height: Option<u64>,
 }
 
 impl RecordStream {
@@ -46,8 +49,10 @@ impl RecordStream {
             query,
             started_at: Duration::ZERO,
             first_event: None,
+            start_height: None,
         };
         stream.first_event = Some(stream.receive_event(pool.timeout()).await?);
+        stream.start_height = Some(reader.height());
         stream.started_at = pool.context.clock.monotonic_time();
         Ok(stream)
     }
@@ -67,7 +72,11 @@ impl RecordStream {
         match reply {
             RecordReply::Heartbeat => Ok(Event::Heartbeat),
             RecordReply::Update(update) => Ok(Event::Update(update)),
-            RecordReply::Expired => Ok(Event::Expired),
+            // Rule RECORD-7: a running stream also ends this way if a new one could read the next table.
+            RecordReply::Expired => match self.start_height {
+                Some(height) => Err(GatewayFault::Behind { height }),
+                None => Ok(Event::Expired),
+            },
             RecordReply::PeerFailed(failure) => {
                 Err(self.group.attribute_error(QueryError::PeerUnreachable {
                     peer_index: failure.peer_index.into(),

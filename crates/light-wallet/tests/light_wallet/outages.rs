@@ -243,10 +243,30 @@ async fn wait_on_a_shard_that_mints_nothing_needs_one_stream_and_no_sync() {
         count_calls(&world, ["StreamRecords", "GetManifest"]),
         [1, 0]
     );
+}
 
-    // Once the shard has minted the tables that are gone, only a sync reads them.
-    watch_new_invoice(&phone, 15, |_, _| world.cut_off_chains(&[])).await;
-    assert!(matches!(count_calls(&world, ["GetManifest"]), [2 | 4]));
+/// Rule RECORD-7. Without a stall, no stream would start at the first of these tables.
+#[tokio::test(start_paused = true)]
+async fn mint_after_a_long_stall_starts_no_sync() {
+    let world = World::start().await;
+    let phone = world.create_wallet().await;
+    world.cut_off_chains(&[ChainId::Shard(HOME_SHARD)]);
+    let outputs = vec![world.create_payee(REMOTE_SHARD).plan_output(1)];
+    for _ in 0..106 {
+        world.save_transactions([world.build_transaction(REMOTE_SHARD, outputs.clone())]);
+        world.wait_for_epochs(1).await;
+    }
+    let (entry, invoice) = phone.issue_entry(Invoice, None).await.unwrap();
+    let pay_after_stall = async {
+        world.wait_for_epochs(4).await;
+        world.cut_off_chains(&[]);
+        world.wait_for_epochs(4).await;
+        world.save_income(REMOTE_SHARD, &invoice, 50);
+    };
+    let watch = phone.watch_request(entry.id.parse().unwrap(), 12 * EPOCH, |_| {});
+    let (entry, ()) = tokio::join!(watch, pay_after_stall);
+    assert_eq!(count_calls(&world, ["GetManifest"]), [0]);
+    assert_eq!(entry.unwrap().outcome, Some(Outcome::Paid));
 }
 
 #[tokio::test(start_paused = true)]

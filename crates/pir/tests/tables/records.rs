@@ -434,6 +434,41 @@ fn stream_cannot_start_before_the_kept_tables() {
     );
 }
 
+/// Rule RECORD-7. The first table is older than the retention, and more follow than one update holds.
+#[test]
+fn tables_stay_until_a_stalled_shard_has_minted_them_or_they_exceed_the_limit() {
+    for (seal_count, is_kept) in [(300, true), (1030, false)] {
+        let mut world = World::new(11);
+        let (reader, batch) = (
+            world.chains.create_reader(HOME_SHARD),
+            [world.create_batch(1)],
+        );
+        let (key, output) = get_entry(&batch[0], 0);
+        (0..seal_count).for_each(|_| world.seal_batches(EPOCH_MS, &batch));
+        let (mut wait, request) = world.create_wait(reader, vec![key]);
+        let cohort = world.start_cohort(vec![request.clone()]);
+        assert_eq!(cohort.count_answered_slots(), 0, "the shard is stalled");
+        world.mint_seal();
+        world.seal_batches(EPOCH_MS, &[]);
+        let mut cohort = world.start_cohort(vec![request]);
+        let (mut outputs, mut last_reply) = (Vec::new(), None);
+        for (_, reply) in (0..5).flat_map(|_| world.take_replies(&mut cohort, EPOCH_MS)) {
+            match reply.unwrap() {
+                RecordReply::Update(update) => outputs.extend(wait.read_outputs(*update)),
+                reply => last_reply = Some(reply),
+            }
+        }
+        let expected = match is_kept {
+            true => (vec![output; seal_count], RecordReply::Heartbeat),
+            false => (Vec::new(), RecordReply::Expired),
+        };
+        assert_eq!((outputs, last_reply.unwrap()), expected);
+        // The tables of a stall are dropped after its end.
+        (0..21).for_each(|_| world.seal_batches(EPOCH_MS, &[]));
+        assert!(world.records.ledger.find_table(0).is_err());
+    }
+}
+
 /// A root's backlog of 45 s has about as many tables, which are built in 10 s.
 #[test]
 fn burst_of_tables_expires_no_recent_position() {

@@ -1,5 +1,5 @@
-//! Rule RECORD-7: the stream of a wallet whose shard has stopped minting at a position that the recent
-//! tables have passed. That wallet has missed nothing, so it gets checkpoints without any pass.
+//! Rule RECORD-7: the stream of a wallet whose shard has stopped minting before the end of an old
+//! table. That wallet has missed nothing, so it gets checkpoints without any pass.
 
 use std::time::Duration;
 
@@ -36,15 +36,18 @@ impl CheckpointStream {
         epoch * HEARTBEAT_EPOCH_PERCENTAGE / 100
     }
 
-    /// Returns the next reply. [`RecordReply::Expired`] is the last, and follows the mint of an unread leaf.
+    /// Returns the next reply. [`RecordReply::Expired`] is the last, and follows the mint of an unread table.
     pub fn take_reply(&mut self, ledger: &RecentLedger) -> RecordReply {
         let old = self.checkpoint;
         let Some(new) = (ledger.find_checkpoint(self.shard))
-            .filter(|new| [new.counts.receipt, old.counts.receipt] == [self.position; 2])
+            .filter(|_| ledger.is_table_unminted(self.shard, self.position))
         else {
             return RecordReply::Expired;
         };
-        if new.height <= old.height || new.counts.local < old.counts.local {
+        if new.height <= old.height
+            || new.counts.local < old.counts.local
+            || new.counts.receipt < old.counts.receipt
+        {
             return RecordReply::Heartbeat;
         }
         self.checkpoint = new;

@@ -13,7 +13,7 @@ use super::{
         BEHIND_EPOCH_PERCENTAGE, Condition, LATE_EPOCH_PERCENTAGE, PeerConditions,
         STALL_EPOCH_PERCENTAGE,
     },
-    recent::{CheckpointId, RecentLedger},
+    recent::{CheckpointId, MAX_TABLE_COUNT, RecentLedger},
     shares::CohortShares,
     ticks::INTERVAL_EPOCH_PERCENTAGE,
 };
@@ -30,7 +30,7 @@ use crate::{
 pub const OWN_SOURCE_INDEX: usize = 0;
 /// A member gets a message after at most this percentage of an epoch. It exceeds a tick under load.
 pub(super) const HEARTBEAT_EPOCH_PERCENTAGE: u32 = 60;
-/// The most answers that a source is ahead of a member, and that wait for a member's shard.
+/// The most answers of one update, and that wait for a member's shard.
 const MAX_QUEUED_ANSWER_COUNT: usize = 128;
 
 /// The entry gateway itself cannot serve a standing query.
@@ -195,7 +195,7 @@ impl<T> Cohort<T> {
         source.last_answer_at = now;
         let header = &answer.header;
         let query_count = (source.positions).partition_point(|&first| first < header.end_position);
-        source.has_failed |= source.answers.len() == MAX_QUEUED_ANSWER_COUNT
+        source.has_failed |= source.answers.len() == MAX_TABLE_COUNT
             || !header.is_valid()
             || answer.bytes.len() != query_count * header.get_answer_size(self.slot_count);
         if !source.has_failed {
@@ -225,7 +225,7 @@ impl<T> Cohort<T> {
         let timing = (self.epoch, self.move_delay);
         self.members.retain_mut(|member| {
             let sources = member.shares.map(|(index, _)| &self.sources[index]);
-            let failure = (member.combine_answers(sources, self.slot_count))
+            let failure = (member.combine_answers(ledger, sources, self.slot_count))
                 .or_else(|| member.find_failure(sources, conditions, timing, now));
             // The first reply tells the wallet that all 4 operators have started.
             let has_started = member.last_reply_at.is_some()
@@ -260,6 +260,7 @@ impl<T> Member<T> {
     /// Combines each table that all `sources` have answered. Returns the failure that ends the stream.
     fn combine_answers(
         &mut self,
+        ledger: &RecentLedger,
         sources: [&Source; 1 + PEER_COUNT],
         slot_count: usize,
     ) -> Option<MemberReply> {
@@ -275,7 +276,10 @@ impl<T> Member<T> {
                 return None;
             };
             if self.unminted_answers.len() == MAX_QUEUED_ANSWER_COUNT {
-                return Some(Ok(RecordReply::Expired));
+                // The next update empties the queue, unless the shard is stalled.
+                let position = self.unminted_answers[0].header.first_position;
+                return (ledger.is_table_unminted(self.shard, position))
+                    .then_some(Ok(RecordReply::Expired));
             }
             let (header, peers) = (own.header, [first, second, third]);
             if let Some(reply) = find_other_table(&header, peers.map(|answer| &answer.header)) {

@@ -48,6 +48,20 @@ impl RecentNodes {
         }
     }
 
+    /// Adds the leaf before [`Self::positions`]. Returns false if the limit on leaves is reached.
+    pub fn prepend_leaf(&mut self, leaf_hash: FieldElement) -> bool {
+        if self.positions.end - self.positions.start == self.max_leaf_count {
+            return false;
+        }
+        self.levels[0].push_front(leaf_hash);
+        self.positions.start -= 1;
+        for level in 1..=find_subtree_level(self.positions.start, &self.positions) {
+            let group: [_; ARITY] = std::array::from_fn(|index| self.levels[level - 1][index]);
+            self.levels[level].push_front(FieldElement::hash_elements(Domain::TreeNode, group));
+        }
+        true
+    }
+
     /// Returns the node at `index` of `level`, whose leaves must be in [`Self::positions`].
     pub fn get_node(&self, level: usize, index: u64) -> FieldElement {
         let (nodes, end_index) = (&self.levels[level], self.positions.end >> (2 * level));

@@ -2,6 +2,7 @@
 
 use std::{
     collections::{BTreeMap, VecDeque},
+    ops::Range,
     sync::Arc,
     time::Duration,
 };
@@ -10,6 +11,7 @@ use shardnote_protocol::{
     certificate::HeaderProof,
     chain::ShardId,
     header::{ShardStatus, ShardSummary},
+    settlement::BatchHeader,
     spend_context::{LeafCounts, MAX_MINT_LAG_EPOCH_COUNT},
 };
 
@@ -19,12 +21,13 @@ use crate::{
     records::messages::{MAX_TAIL_LEAF_COUNT, RecordRequest, RecordUpdate, TableAnswer},
 };
 
-/// A table is kept for this many epochs after it was built, however many follow it in a root's backlog.
-/// A wallet may try several operators for 1.5 epochs each, and without the table it needs a complete
-/// sync, which costs more than its whole wait.
+/// A table is kept for this many epochs after the last shard has minted it, however many follow it in a
+/// root's backlog. A wallet may try several operators for 1.5 epochs each, and without the table it needs
+/// a complete sync, which costs more than its whole wait.
 const RETENTION_EPOCH_COUNT: u32 = 20;
-/// The tables of 20 s at 5.5 times the peak.
+/// The tables of 110 s at the peak.
 const MAX_TABLE_BYTE_COUNT: usize = 1536 << 20;
+pub(super) const MAX_TABLE_COUNT: usize = 1024;
 /// An older table is kept while the tables from it on are within both of these limits.
 const MAX_OLD_TABLE_BYTE_COUNT: usize = 256 << 20;
 const MAX_OLD_TABLE_COUNT: usize = 128;
@@ -47,8 +50,12 @@ pub struct RecentLedger {
     first_table_position: u64,
     /// Of each table.
     build_times: VecDeque<Duration>,
+    /// For each table, the last time at which it was new or a shard had not minted it.
+    release_times: VecDeque<Duration>,
     /// The first table at which an entry gateway starts a stream.
     first_entry_index: usize,
+    /// The same for a stream whose shard has not minted that table.
+    first_unminted_entry_index: usize,
     /// By epoch.
     statuses: BTreeMap<u64, Vec<ShardStatus>>,
     /// See [`RecordUpdate::omitted_end`].
@@ -77,7 +84,9 @@ impl RecentLedger {
             tables: VecDeque::new(),
             first_table_position: 0,
             build_times: VecDeque::new(),
+            release_times: VecDeque::new(),
             first_entry_index: 0,
+            first_unminted_entry_index: 0,
             statuses: BTreeMap::new(),
             omitted_ends: BTreeMap::new(),
             shards: BTreeMap::new(),
@@ -92,6 +101,7 @@ impl RecentLedger {
             nodes => {
                 (self.tables, self.first_table_position) = (VecDeque::new(), seal.first_position);
                 self.build_times.clear();
+                self.release_times.clear();
                 nodes.insert(RecentNodes::new(
                     seal.first_position,
                     MAX_RECEIPT_LEAF_COUNT,
@@ -101,17 +111,61 @@ impl RecentLedger {
         (seal.leaf_hashes.into_iter()).for_each(|leaf_hash| nodes.append_leaf(leaf_hash));
         self.tables.extend(seal.tables);
         self.build_times.resize(self.tables.len(), now);
-        let old_count = self.tables.len() - self.count_newest_tables(100, now);
+        self.release_times.resize(self.tables.len(), now);
+        self.omitted_ends.extend(seal.omitted_ends);
+        self.statuses.insert(seal.epoch, seal.statuses);
+        self.apply_limits(now)
+    }
+
+    /// Rule RECORD-12: adds `seals`, which are all results of one builder, before the oldest table.
+    /// Returns the tables that are no longer kept, or `None` unless `seals` end where that table starts.
+    pub fn prepend_seals(
+        &mut self,
+        seals: Vec<PreparedSeal>,
+        now: Duration,
+    ) -> Option<Vec<Arc<RecordTable>>> {
+        let (nodes, last_seal) = (self.receipt_nodes.as_mut()?, seals.last()?);
+        let end = last_seal.first_position + last_seal.leaf_hashes.len() as u64;
+        if [nodes.positions().start, self.first_table_position] != [end; 2] {
+            return None;
+        }
+        for seal in seals.into_iter().rev() {
+            for leaf_hash in seal.leaf_hashes.into_iter().rev() {
+                nodes.prepend_leaf(leaf_hash);
+            }
+            for table in seal.tables.into_iter().rev() {
+                self.first_table_position = table.header.first_position;
+                self.tables.push_front(table);
+                self.build_times.push_front(now);
+                self.release_times.push_front(now);
+            }
+            for (shard, end) in seal.omitted_ends {
+                self.omitted_ends.entry(shard).or_insert(end);
+            }
+            self.statuses.insert(seal.epoch, seal.statuses);
+        }
+        Some(self.apply_limits(now))
+    }
+
+    /// Rule RECORD-7: returns the tables that are no longer kept. A shard whose first unminted table is
+    /// gone holds no other one.
+    fn apply_limits(&mut self, now: Duration) -> Vec<Arc<RecordTable>> {
+        let minted_counts = (self.shards.values())
+            .filter_map(|shard| Some(shard.blocks.back()?.1.minted_seal.leaf_count))
+            .filter(|&leaf_count| leaf_count >= self.first_table_position);
+        let minted_index = self.count_tables_before(minted_counts.min().unwrap_or(u64::MAX));
+        (self.release_times.range_mut(minted_index..)).for_each(|time| *time = now);
+        let old_count = self.count_old_tables(&self.release_times, 100, now);
         let old_tables = Vec::from_iter(self.tables.drain(..old_count));
         self.build_times.drain(..old_count);
+        self.release_times.drain(..old_count);
         if let Some(table) = old_tables.last() {
             self.first_table_position = table.end_position();
         }
-        self.first_entry_index =
-            self.tables.len() - self.count_newest_tables(ENTRY_PERCENTAGE, now);
-        self.omitted_ends.extend(seal.omitted_ends);
-        self.statuses.insert(seal.epoch, seal.statuses);
-        if self.statuses.len() > MAX_STATUS_SEAL_COUNT {
+        [self.first_entry_index, self.first_unminted_entry_index] =
+            [&self.release_times, &self.build_times]
+                .map(|times| self.count_old_tables(times, ENTRY_PERCENTAGE, now));
+        while self.statuses.len() > MAX_STATUS_SEAL_COUNT {
             self.statuses.pop_first();
         }
         old_tables
@@ -144,6 +198,27 @@ impl RecentLedger {
         if blocks.len() > MAX_WAITING_BLOCK_COUNT {
             blocks.remove(1);
         }
+    }
+
+    /// Rule RECORD-12: adds consecutive `batches` of one shard, if its known local leaves follow them.
+    pub fn prepend_batches(&mut self, batches: &[BatchHeader]) {
+        for batch in batches.iter().rev() {
+            if let Some(RecentShard { local_nodes, .. }) = self.shards.get_mut(&batch.source_shard)
+                && local_nodes.positions().start == batch.index + 1
+            {
+                local_nodes.prepend_leaf(batch.local_leaf().compute_hash());
+            }
+        }
+    }
+
+    /// Returns the known leaves of the local tree of `shard`.
+    pub fn get_local_positions(&self, shard: ShardId) -> Option<Range<u64>> {
+        Some(self.shards.get(&shard)?.local_nodes.positions().clone())
+    }
+
+    /// Returns the position of the oldest table.
+    pub fn first_table_position(&self) -> u64 {
+        self.first_table_position
     }
 
     /// Returns the position after the newest table.
@@ -181,12 +256,27 @@ impl RecentLedger {
         self.receipt_nodes.is_some() && self.shards.contains_key(&shard)
     }
 
-    /// Tells whether the ledger has the tables and the nodes after the start of `request`.
+    /// Tells whether the ledger has the tables and the nodes after the start of `request`. In a long stall,
+    /// the passes wait for the shard's mint, because each new stream would repeat all of them.
     pub fn can_start_stream(&self, request: &RecordRequest) -> bool {
         let position = request.next_position;
+        let first_index = match self.is_table_unminted(request.shard, position) {
+            true => self.first_unminted_entry_index,
+            false => self.first_entry_index,
+        };
         position >= self.first_table_position
-            && self.count_tables_before(position) >= self.first_entry_index
+            && self.count_tables_before(position) >= first_index
             && self.get_nodes(request.shard, request.counts).is_some()
+    }
+
+    /// Tells whether `shard` has yet to mint the end of the table with the leaf at `position`.
+    pub(super) fn is_table_unminted(&self, shard: ShardId, position: u64) -> bool {
+        let end = match self.find_table(position) {
+            Ok(Some(table)) => table.end_position(),
+            Ok(None) => u64::MAX,
+            Err(_) => position.saturating_add(1),
+        };
+        (self.find_checkpoint(shard)).is_some_and(|checkpoint| checkpoint.counts.receipt < end)
     }
 
     /// Returns the newest checkpoint of `shard` for which [`Self::build_update`] has the nodes.
@@ -305,22 +395,27 @@ impl RecentLedger {
         (self.tables).partition_point(|table| table.end_position() <= position)
     }
 
-    /// Returns how many of the newest tables fit `percentage` of the limits.
-    fn count_newest_tables(&self, percentage: usize, now: Duration) -> usize {
+    /// Returns how many of the oldest tables exceed `percentage` of the limits. The age of each table
+    /// counts from its entry in `times`.
+    fn count_old_tables(
+        &self,
+        times: &VecDeque<Duration>,
+        percentage: usize,
+        now: Duration,
+    ) -> usize {
         let scale = |limit: usize| (limit as u64 * percentage as u64 / 100) as usize;
         let retention = Duration::from_millis(self.epoch_ms) * RETENTION_EPOCH_COUNT;
         let mut byte_count = 0;
-        let tables = self.tables.iter().zip(&self.build_times).rev().enumerate();
-        let fitting_tables = tables.take_while(|&(newer_count, (table, &built_at))| {
+        let tables = self.tables.iter().zip(times).rev().enumerate();
+        let fitting_tables = tables.take_while(|&(newer_count, (table, &time))| {
             byte_count += table.byte_count();
-            match now < built_at + retention * percentage as u32 / 100 {
-                true => byte_count <= scale(MAX_TABLE_BYTE_COUNT),
-                false => {
-                    byte_count <= scale(MAX_OLD_TABLE_BYTE_COUNT)
-                        && newer_count < scale(MAX_OLD_TABLE_COUNT)
-                }
-            }
+            let (max_byte_count, max_count) = match now < time + retention * percentage as u32 / 100
+            {
+                true => (MAX_TABLE_BYTE_COUNT, MAX_TABLE_COUNT),
+                false => (MAX_OLD_TABLE_BYTE_COUNT, MAX_OLD_TABLE_COUNT),
+            };
+            byte_count <= scale(max_byte_count) && newer_count < scale(max_count)
         });
-        fitting_tables.count()
+        self.tables.len() - fitting_tables.count()
     }
 }

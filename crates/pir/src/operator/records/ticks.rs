@@ -70,8 +70,17 @@ pub fn is_batch_omitted(decision: &Decision, header: &Header, epoch_ms: u64) -> 
 }
 
 impl PreparedSeal {
+    pub fn epoch(&self) -> u64 {
+        self.epoch
+    }
+
     pub fn tables(&self) -> &[Arc<RecordTable>] {
         &self.tables
+    }
+
+    /// Returns the position of the next table, if this is the first result of its builder.
+    pub fn get_start_position(&self) -> Option<u64> {
+        self.is_first.then_some(self.first_position)
     }
 }
 
@@ -83,6 +92,16 @@ impl TableBuilder {
             interval: None,
             leaves: None,
         }
+    }
+
+    /// Returns the interval of the root block with `header`. The first seal of each ends a tick.
+    pub fn get_interval_index(&self, header: &Header) -> Option<u64> {
+        Some(header.seal()?.active_time_ms / self.interval_ms)
+    }
+
+    /// Like [`Self::append_seal`] for a new builder, if the next seal is the first of its interval.
+    pub fn skip_seal(&mut self, header: &Header) {
+        self.interval = self.get_interval_index(header).map(|index| (index, 0));
     }
 
     /// Appends the root block with `header`, which must follow the previous one. Returns `None`
@@ -105,7 +124,7 @@ impl TableBuilder {
             TableLeaf::new(&batch, header.height, position)
         });
         let new_leaves = Vec::from_iter(new_leaves);
-        let index = seal.active_time_ms / self.interval_ms;
+        let index = self.get_interval_index(header)?;
         let is_new_interval = self.interval.is_some_and(|(other, _)| other != index);
         let earlier_count =
             (self.interval.filter(|_| !is_new_interval)).map_or(0, |(_, count)| count);

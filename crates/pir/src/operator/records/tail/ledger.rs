@@ -273,6 +273,37 @@ impl TailLedger {
         tail.drop_ticks(|_, tick_count| tick_count > MAX_TICK_COUNT + SPARE_TICK_COUNT);
     }
 
+    /// Rule RECORD-12: adds the consecutive `blocks` of `shard`, if its known batches follow theirs.
+    pub fn prepend_batches<'a>(
+        &mut self,
+        shard: ShardId,
+        blocks: impl Iterator<Item = (&'a Header, Arc<dyn BatchOutputs>)>,
+        now: Duration,
+    ) {
+        let mut older = Self::new(self.epoch);
+        blocks.for_each(|(header, outputs)| older.append_shard_block(header, Some(outputs), now));
+        let Some((older, tail)) = older.shards.remove(&shard).zip(self.shards.get_mut(&shard))
+        else {
+            return;
+        };
+        if (tail.ticks.front()).map_or(tail.batch_count, |tick| tick.positions.start)
+            != older.batch_count
+        {
+            return;
+        }
+        for tick in older.ticks.into_iter().rev() {
+            tail.ticks.push_front(Tick {
+                due_at: now,
+                ..tick
+            });
+        }
+        tail.leaves.output_count += older.leaves.output_count;
+        for leaf in older.leaves.leaves.into_iter().rev() {
+            tail.leaves.leaves.push_front(leaf);
+        }
+        tail.drop_ticks(|_, tick_count| tick_count > MAX_TICK_COUNT + SPARE_TICK_COUNT);
+    }
+
     /// Returns the leaves of `range`, or `None` if one is unknown or they exceed one table.
     pub fn list_leaves(&self, range: &TailRange) -> Option<Vec<TailLeaf>> {
         let window = match range.shard {
