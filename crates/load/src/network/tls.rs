@@ -11,6 +11,7 @@ use shardnote_api::TlsFiles;
 use shardnote_command::files::{edit_toml, read_network, write_secret, write_toml};
 use shardnote_devnet::{CA_CERTIFICATE_FILE_NAME, MANIFEST_FILE_NAME, Manifest, NETWORK_FILE_NAME};
 use shardnote_gateway::GatewayConfig;
+use shardnote_node::NodeConfig;
 
 const CERTIFICATE_FILE_NAME: &str = "tls-certificate.pem";
 const KEY_FILE_NAME: &str = "tls-key.pem";
@@ -36,6 +37,15 @@ pub(super) fn enable_tls(directory: &Path) -> Result<()> {
     fs::write(directory.join(CA_CERTIFICATE_FILE_NAME), root.pem())?;
     let network_path = directory.join(NETWORK_FILE_NAME);
     let (mut manifest, mut network) = (Manifest::read(directory)?, read_network(&network_path)?);
+    let ca_certificate_file = Some(Path::new("../..").join(CA_CERTIFICATE_FILE_NAME));
+    for node in (manifest.processes.iter()).filter(|process| !process.is_gateway()) {
+        edit_toml(
+            &node.get_config_path(directory),
+            |config: &mut NodeConfig| {
+                config.ca_certificate_file = ca_certificate_file.clone();
+            },
+        )?;
+    }
     for process in (manifest.processes.iter_mut()).filter(|process| process.is_gateway()) {
         let plaintext_url = process.api_url();
         process.has_tls = network.gateways.contains(&plaintext_url);
@@ -52,8 +62,7 @@ pub(super) fn enable_tls(directory: &Path) -> Result<()> {
         edit_toml(
             &process.get_config_path(directory),
             |config: &mut GatewayConfig| {
-                config.ca_certificate_file =
-                    Some(Path::new("../..").join(CA_CERTIFICATE_FILE_NAME));
+                config.ca_certificate_file = ca_certificate_file.clone();
                 config.behind_tls_proxy &= !process.has_tls;
                 config.tls = process.has_tls.then(|| TlsFiles {
                     certificate_file: CERTIFICATE_FILE_NAME.into(),
