@@ -65,7 +65,7 @@ pub enum Stage {
     /// Too few officers have approved the order.
     Approval,
     Signing(Attempt),
-    /// The ledger has saved a transfer with the order's number.
+    /// The ledger has saved this order.
     Closed,
 }
 

@@ -27,13 +27,26 @@ const HEXADECIMAL_FORMS: [(&str, &[usize], InternalForm); 6] = [
 enum InternalForm {
     /// A command shows such an id before it stores the payment, so its user may have to cancel it.
     Shown,
-    /// The id of a lock, a registration, a move or a page of claim codes.
+    /// The id of a lock, a registration, a move, a page of claim codes or a tranche's shield.
     Hidden,
+}
+
+/// `reserve issue` shields a tranche under `issue-ACCOUNT-NUMBER`, with 3 bytes of the reserve's account.
+fn is_tranche_id(text: &str) -> bool {
+    (text.strip_prefix("issue-"))
+        .and_then(|suffix| suffix.split_once('-'))
+        .is_some_and(|(account, number)| {
+            hex::decode(account).is_ok_and(|bytes| bytes.len() == 3)
+                && number.parse::<u64>().is_ok()
+        })
 }
 
 fn classify_id(account: &Account, id: &PaymentId) -> Option<InternalForm> {
     let text = id.to_string();
-    if text.starts_with(CLAIM_ID_PREFIX) || MoveState::from_payment_id(account, id).is_some() {
+    if text.starts_with(CLAIM_ID_PREFIX)
+        || is_tranche_id(&text)
+        || MoveState::from_payment_id(account, id).is_some()
+    {
         return Some(InternalForm::Hidden);
     }
     HEXADECIMAL_FORMS

@@ -6,7 +6,7 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use clap::Args;
 use serde_json::json;
 use shardnote_command::{
@@ -98,10 +98,7 @@ impl SignArguments {
         );
         let signed_count =
             self.sign_attempts(Signer::new(genesis, &key, order, &mut rand::rng())?)?;
-        let text = format!(
-            "The treasurer has closed or replaced order {}.",
-            order.number
-        );
+        let text = format!("Order {} is saved.", order.number);
         Ok(Report::new(
             json!({ "number": order.number, "signed_count": signed_count }),
             text,
@@ -125,16 +122,18 @@ impl SignArguments {
         }
     }
 
-    /// Returns the number of signed attempts. The medium may be absent or fail at any time.
+    /// Returns the number of signed attempts once the order is saved. The medium may be absent or fail at any time.
     fn sign_attempts(&self, mut signer: Signer) -> Result<usize> {
         let (order, officer) = (signer.reply().order, signer.reply().officer);
         let reply_path = format_officer_path(&self.exchange_directory, officer, "reply");
         let (mut printer, mut signed_count) = (StatePrinter::default(), 0);
         loop {
             let delivery = match self.read_request() {
-                Ok(Some(request)) if request.order != order || request.stage == Stage::Closed => {
-                    return Ok(signed_count);
-                }
+                Ok(Some(request)) if request.order != order => bail!(
+                    "the treasurer has replaced order {} after signed_count={signed_count} attempts; `reserve status` shows which transfer has that number, if any",
+                    order.number
+                ),
+                Ok(Some(request)) if request.stage == Stage::Closed => return Ok(signed_count),
                 Ok(Some(request)) => {
                     if let Stage::Signing(attempt) = &request.stage {
                         signed_count +=

@@ -160,8 +160,9 @@ impl RedeemArguments {
         check_tranche(self.amount)?;
         let float = open_float(&self.float_directory, books, connection).await?;
         let (payee, amount) = (books.wallet.clear_address(), self.amount.0);
-        let heading = format!("Redemption \"{}\" of {} is saved.\n", self.id, self.amount);
-        settle_payment(&float, self.id, Operation::UnshieldTo { payee, amount }).await?;
+        let id = float.choose_payment_id(self.id, None).await?;
+        let heading = format!("Redemption \"{id}\" of {} is saved.\n", self.amount);
+        settle_payment(&float, id, Operation::UnshieldTo { payee, amount }).await?;
         books.report_status(&heading).await
     }
 }
@@ -220,11 +221,18 @@ impl OrderArguments {
             };
             result?;
         }
-        self.close_requests(order);
         let transfer = books
             .read_transfer(number)
             .await?
             .context("the books lack a saved transfer")?;
+        if let Some(Payee::Clear(payee)) = transfer.payee {
+            let amount = transfer.amount;
+            self.close_requests(Order {
+                payee,
+                amount,
+                ..order
+            });
+        }
         ensure!(
             (transfer.payee, transfer.amount) == (Some(Payee::Clear(payee)), amount.0),
             "--number={number} belongs to a transfer with another amount or payee; `reserve status` lists it"
@@ -237,7 +245,7 @@ impl OrderArguments {
         })
     }
 
-    /// Lets the officers' commands end. It leaves the request of a later order.
+    /// Tells the officers' commands that `order` is the saved one. It leaves the request of a later order.
     fn close_requests(&self, order: Order) {
         for path in self
             .exchange_directories

@@ -89,6 +89,8 @@ fn reserve_guide_works_and_one_officer_cannot_move_the_reserve() {
     check_refusals(&devnet);
     check_second_tranche(&devnet);
     check_books(&devnet);
+    check_replaced_order(&devnet);
+    check_reserved_ids(&devnet);
 }
 
 fn check_refusals(devnet: &TestDevnet) {
@@ -153,6 +155,51 @@ fn check_second_tranche(devnet: &TestDevnet) {
     );
     for officer in [&mut second_officer, &mut third_officer] {
         assert!(officer.0.wait().unwrap().success());
+    }
+}
+
+/// The treasurer replaces an order that an officer has approved, and later repeats a saved number
+/// with another amount. Neither order of the officer is saved, so its command must fail.
+fn check_replaced_order(devnet: &TestDevnet) {
+    let start_order =
+        |amount| RunningCommand::start(devnet, &format!("{ISSUE} --number 3 --amount {amount}"));
+    let treasurer = start_order(100);
+    let mut officer = RunningCommand::start_officer(devnet, "officer-2", "drive-2");
+    officer.wait_for_line("Approved");
+    drop(treasurer);
+    let treasurer = start_order(200);
+    officer.wait_for_line("error: the treasurer has replaced order 3");
+    assert!(!officer.0.wait().unwrap().success());
+
+    let mut officer = RunningCommand::start_officer(devnet, "officer-2", "drive-2");
+    officer.wait_for_line("Approved");
+    drop(treasurer);
+    let other_officers = [("backup", "drive-4"), ("officer-3", "drive-5")]
+        .map(|(name, drive)| RunningCommand::start_officer(devnet, name, drive));
+    devnet.run(
+        "reserve --dir books issue --float float --exchange drive-4 --exchange drive-5 --number 3 --amount 300 --timeout 100",
+    );
+    drop(other_officers);
+    let repetition = format!("{ISSUE} --number 3 --amount 200");
+    assert_error(devnet.root.path(), &repetition, "another amount or payee");
+    officer.wait_for_line("error: the treasurer has replaced order 3");
+    assert!(!officer.0.wait().unwrap().success());
+}
+
+/// No command of the float can take the id with which a later tranche is shielded.
+fn check_reserved_ids(devnet: &TestDevnet) {
+    let history = devnet.run("wallet --dir float history");
+    let ids = history["payments"].as_array().unwrap().iter();
+    let prefix = ids
+        .filter_map(|entry| entry["id"].as_str()?.strip_suffix("-1"))
+        .find(|prefix| prefix.starts_with("issue-"))
+        .unwrap();
+    for command in [
+        "reserve --dir books redeem --float float",
+        "wallet --dir float unshield",
+    ] {
+        let arguments = format!("{command} --id {prefix}-4 --amount 100");
+        assert_error(devnet.root.path(), &arguments, "reserves for its own ids");
     }
 }
 
