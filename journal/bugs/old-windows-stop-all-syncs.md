@@ -10,7 +10,7 @@ were then built again, on the threads that all other reads need, so further sync
 **Fix.** Reads of old windows run one at a time. One that has waited for an epoch fails like an expired manifest, so its wallet starts again.
 A new manifest gets one of the 6 newest windows.
 
-**Test.** `a_read_of_an_old_window_delays_only_other_old_ones` and `a_checkpoint_before_the_current_windows_gets_the_newest` cover the two rules.
-No test reproduces the collapse; [the runs](../member-path-at-the-peak.md) show the effect.
+**Test.** `builds_of_old_windows_delay_neither_a_new_window_nor_a_cached_one` blocks the archive of a running table service.
+`a_checkpoint_before_the_current_windows_gets_the_newest` covers the second rule. [A later fix](lost-operator-fails-syncs.md) exempts cached windows.
 
 **Cost.** While other old windows are being built, a sync on a link so slow that it takes over 8 epochs at the peak may have to start again.

@@ -76,7 +76,7 @@ impl TableRelay {
         let quota = get_client_quota(&request)?;
         // It waits until the client has received its earlier responses.
         let _turn = quota.reserve_response(0).await?;
-        // An operator carries many wallets, so its requests are spread. A wallet keeps one quota.
+        // An operator carries many wallets. An idle one serves each wallet from one process.
         let rotation = quota.operator().map_or(quota.id(), |_| rand::random());
         let class = match quota.operator().is_some() && method == ANSWER_PEER_METHOD {
             true => CallClass::Peer,

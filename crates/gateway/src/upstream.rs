@@ -20,6 +20,7 @@ use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
 use crate::channel::{CallClass, Channels, Connection};
+use crate::pending_calls::PendingCalls;
 use crate::queries::Query;
 
 const READ_METHOD: &str = "/shardnote.v1.Ingest/Read";
@@ -39,6 +40,7 @@ pub struct Upstream {
     /// Carries only the feed, and the configurations that it needs.
     pub feed_transport: GrpcTransport,
     channels: Channels,
+    pending_calls: PendingCalls,
     /// It has a connection of its own, so that no backlog of calls looks like a failure.
     health_client: GatewayClient,
     /// `None` while it does not answer.
@@ -104,7 +106,7 @@ impl Upstream {
         call: impl FnOnce(&'a Connection) -> F,
     ) -> Result<T, ApiError> {
         let permit = self.channels.reserve_stream(class, owner_id)?;
-        call(permit.connection).await
+        self.pending_calls.run_call(call(permit.connection)).await
     }
 
     /// Awaits `call`, unless the process fails its next health check first, as a paused one does.
@@ -155,6 +157,7 @@ impl UpstreamPool {
             Ok(Upstream {
                 feed_transport: GrpcTransport::new(url, genesis.id(), &options)?,
                 channels: Channels::new(url, genesis.id(), &options)?,
+                pending_calls: PendingCalls::default(),
                 health_client: GatewayClient::new(url, genesis.id(), &options)?,
                 health: watch::Sender::new(None),
                 timestamps_ms: Mutex::default(),
@@ -185,12 +188,14 @@ impl UpstreamPool {
         self.upstreams.iter().map(observe).collect()
     }
 
-    /// Returns all processes, the answering ones first. `rotation` spreads callers over those.
+    /// Returns all processes, the answering ones first, by their [`PendingCalls`]. `rotation`
+    /// spreads callers over those with equal costs.
     pub fn list_replicas(&self, rotation: u64) -> Vec<&Upstream> {
         let (mut answering, silent): (Vec<_>, Vec<_>) =
             (self.upstreams.iter()).partition(|upstream| upstream.health.borrow().is_some());
         let first_index = rotation.checked_rem(answering.len() as u64).unwrap_or(0);
         answering.rotate_left(first_index as usize);
+        answering.sort_by_cached_key(|upstream| upstream.pending_calls.compute_cost());
         [answering, silent].concat()
     }
 

@@ -183,7 +183,7 @@ impl OperatorPool {
                 .await
         });
         let first_checkpoint = &first_checkpoint.await?;
-        self.run_on_group(|group| async move {
+        self.run_on_table_group(|group| async move {
             // The manifest of the empty tree waits for no window, during which the heights would grow.
             let empty_manifest = self.request_manifest(&group, scope, Frontier::default());
             let peer_heights = empty_manifest.await?.peer_heights();

@@ -1,12 +1,14 @@
 //! Rule LIGHT-1: chooses the entry gateway and the 3 peers of each query, and replaces them.
 
 use std::{
+    collections::BTreeMap,
     pin::pin,
     sync::{Arc, Mutex, MutexGuard},
     time::Duration,
 };
 
 use futures::future::{Either, join_all, select};
+use shardnote_api::ApiError;
 use shardnote_pir::{Exchange, QueryError};
 use shardnote_protocol::{
     digest::Digest,
@@ -30,8 +32,10 @@ pub(crate) const MAX_RETRY_EPOCH_COUNT: u32 = 2;
 const DOWNLOAD_TIMEOUT_FACTOR: u32 = 5;
 /// If most gateways time out, the device's link is slow, and the timeout grows by this factor.
 const SLOW_LINK_TIMEOUT_FACTOR: u32 = 10;
-/// For this many epochs after an operator has failed as a peer, it is the last choice as an entry gateway.
+/// For this many epochs after an operator has failed as a peer or was silent, it is the last choice as an entry gateway.
 const SUSPICION_EPOCH_COUNT: u32 = 32;
+/// A table call tries this many gateways of one operator. The others have the same sync processes and peers.
+const MAX_TABLE_GATEWAY_COUNT: usize = 2;
 /// The timer of a call that follows tag lookups has this many ticks in an epoch.
 pub(crate) const CALL_TICKS_PER_EPOCH: u32 = 100;
 /// The timer of a request that follows the decoding of outputs has this many ticks in an epoch.
@@ -44,13 +48,15 @@ pub(crate) struct OperatorPool {
     state: Arc<Mutex<PoolState>>,
     /// With affinity, the URL of the gateway that answered last.
     affinity_url: Option<Arc<Mutex<String>>>,
+    /// A query ends once an entry gateway lacks its window, because the caller then fetches a new manifest.
+    has_restart: bool,
 }
 
 struct PoolState {
     /// In order of preference as peers. A suspected operator moves to the end.
     operators: Vec<Arc<Operator>>,
-    /// The last peer that was replaced, and when.
-    suspected_peer: Option<(Arc<Operator>, Duration)>,
+    /// When each operator was last replaced as a peer or silent as an entry gateway, by its name.
+    suspicion_times: BTreeMap<String, Duration>,
     timeout: Duration,
     last_reply_at: Duration,
 }
@@ -107,6 +113,20 @@ fn require_operators(operator_count: usize) -> Result<()> {
     Ok(())
 }
 
+fn has_gateway(operator: &Operator, gateway: &Gateway) -> bool {
+    operator.urls.iter().any(|url| gateway.has_url(url))
+}
+
+/// Operators answer queries on the window of a manifest only for a limited time.
+pub(crate) fn is_manifest_expired(error: &WalletError) -> bool {
+    let WalletError::GatewaysFailed { failures } = error else {
+        return false;
+    };
+    failures
+        .iter()
+        .any(|failure| matches!(failure.fault, GatewayFault::Api(ApiError::NotFound { .. })))
+}
+
 fn have_most_timed_out(error: &WalletError) -> bool {
     let WalletError::GatewaysFailed { failures } = error else {
         return false;
@@ -124,12 +144,13 @@ impl OperatorPool {
             operators: operators.into_iter().map(Arc::new).collect(),
             timeout: context.get_epoch_duration(TIMEOUT_EPOCH_COUNT),
             last_reply_at: Duration::ZERO,
-            suspected_peer: None,
+            suspicion_times: BTreeMap::new(),
         };
         Self {
             context,
             state: Arc::new(Mutex::new(state)),
             affinity_url: None,
+            has_restart: false,
         }
     }
 
@@ -138,6 +159,14 @@ impl OperatorPool {
     pub fn with_affinity(self) -> Self {
         Self {
             affinity_url: Some(Arc::default()),
+            ..self
+        }
+    }
+
+    /// Returns a pool for a caller that starts again after [`is_manifest_expired`].
+    pub fn with_restart(self) -> Self {
+        Self {
+            has_restart: true,
             ..self
         }
     }
@@ -157,7 +186,7 @@ impl OperatorPool {
     where
         F: Future<Output = Result<T, AttemptError>>,
     {
-        self.run_attempts(false, attempt).await
+        self.run_attempts(false, usize::MAX, attempt).await
     }
 
     /// Like [`Self::run_on_gateway`], for a small call that a member waits for. After a third of the
@@ -167,22 +196,25 @@ impl OperatorPool {
         F: Future<Output = Result<T, AttemptError>>,
     {
         let (gateways, attempt) = (&self.list_gateways(), &attempt);
-        self.run_attempts(true, |gateway| async move {
+        self.run_attempts(true, usize::MAX, |gateway| async move {
             let value = attempt(Arc::clone(&gateway)).await?;
             // An operator that has lost as an entry gateway would also delay a query as a peer.
             let losers = (gateways.iter()).take_while(|other| !Arc::ptr_eq(other, &gateway));
             let losers = losers.chain(gateways.iter().filter(|other| !other.is_healthy()));
-            (self.lock_state().operators).sort_by_key(|operator| {
-                (losers.clone()).any(|loser| operator.urls.iter().any(|url| loser.has_url(url)))
-            });
+            let is_loser =
+                |operator: &Arc<Operator>| losers.clone().any(|loser| has_gateway(operator, loser));
+            self.lock_state().operators.sort_by_key(is_loser);
+            self.suspect_operators(is_loser);
             Ok(value)
         })
         .await
     }
 
+    /// Tries at most `max_gateway_count` gateways of each operator.
     async fn run_attempts<T, F>(
         &self,
         has_hedge: bool,
+        max_gateway_count: usize,
         attempt: impl Fn(Arc<Gateway>) -> F,
     ) -> Result<T>
     where
@@ -195,12 +227,22 @@ impl OperatorPool {
             if let Some(url) = self.lock_affinity_url() {
                 gateways.sort_by_key(|gateway| gateway.url != *url);
             }
+            for operator in &self.lock_state().operators {
+                let mut ranks = 0..;
+                gateways.retain(|gateway| {
+                    !has_gateway(operator, gateway) || ranks.next() < Some(max_gateway_count)
+                });
+            }
             let hedge_delay = match has_hedge {
                 true => self.timeout() / TIMEOUT_EPOCH_COUNT,
                 false => Duration::MAX,
             };
             fail_over_with_hedge(gateways, hedge_delay, move |gateway| async move {
-                let value = attempt(Arc::clone(&gateway)).await?;
+                let result = attempt(Arc::clone(&gateway)).await;
+                if let Err(AttemptError::Gateway(GatewayFault::Timeout(_))) = result {
+                    self.suspect_operators(|operator| has_gateway(operator, &gateway));
+                }
+                let value = result?;
                 if let Some(mut url) = self.lock_affinity_url() {
                     url.clone_from(&gateway.url);
                 }
@@ -227,9 +269,28 @@ impl OperatorPool {
     where
         F: Future<Output = Result<T, AttemptError>>,
     {
+        self.run_group_attempts(usize::MAX, attempt).await
+    }
+
+    /// Like [`Self::run_on_group`], for the calls of a sync.
+    pub async fn run_on_table_group<T, F>(&self, attempt: impl Fn(QueryGroup) -> F) -> Result<T>
+    where
+        F: Future<Output = Result<T, AttemptError>>,
+    {
+        (self.run_group_attempts(MAX_TABLE_GATEWAY_COUNT, attempt)).await
+    }
+
+    async fn run_group_attempts<T, F>(
+        &self,
+        max_gateway_count: usize,
+        attempt: impl Fn(QueryGroup) -> F,
+    ) -> Result<T>
+    where
+        F: Future<Output = Result<T, AttemptError>>,
+    {
         require_operators(self.lock_state().operators.len())?;
         let attempt = &attempt;
-        self.run_on_gateway(|entry| async move {
+        self.run_attempts(false, max_gateway_count, |entry| async move {
             let mut fault_count = 0;
             loop {
                 let group = self.select_group(&entry)?;
@@ -265,8 +326,7 @@ impl OperatorPool {
         };
         let suspected_peer = suspected_peer.filter(|_| has_other_peers);
         if let Some(peer) = suspected_peer {
-            let now = self.context.clock.monotonic_time();
-            self.lock_state().suspected_peer = Some((Arc::clone(peer), now));
+            self.suspect_operators(|operator| Arc::ptr_eq(operator, peer));
         }
         self.demote_operator(suspected_peer.unwrap_or(&group.entry_operator));
         suspected_peer.is_some()
@@ -290,7 +350,7 @@ impl OperatorPool {
     pub async fn run_queries<E: Exchange>(&self, exchanges: Vec<E>) -> Result<Vec<E::Output>> {
         let exchanges = futures::lock::Mutex::new(exchanges);
         let shared_exchanges = &exchanges;
-        let entry = self.run_on_group(|group| async move {
+        let entry = self.run_on_table_group(|group| async move {
             let (timeout, mut exchanges) = (self.download_timeout(), shared_exchanges.lock().await);
             // Rule LIGHT-4: the timer hides the preparation of all exchanges.
             let ticks_per_epoch = (CALL_TICKS_PER_EPOCH / exchanges.len().max(1) as u32).max(1);
@@ -301,11 +361,19 @@ impl OperatorPool {
             let (shard, epoch) = (self.context.shard(), self.context.get_epoch_duration(1));
             let silence = (group.entry).wait_for_silence(shard, 2 * epoch, self.timeout());
             // A reply that arrives after another call's fault is kept, so a slow link makes progress.
-            match select(pin!(join_all(calls)), pin!(silence)).await {
-                Either::Left((results, _)) => results.into_iter().collect::<Result<(), _>>()?,
-                Either::Right((fault, _)) => return Err(fault.into()),
+            let result = match select(pin!(join_all(calls)), pin!(silence)).await {
+                Either::Left((results, _)) => results.into_iter().collect(),
+                Either::Right((fault, _)) => Err(fault),
+            };
+            match result {
+                Ok(()) => Ok(group.entry),
+                // The window only ages while other gateways try, and each attempt repeats all 4 passes.
+                Err(fault @ GatewayFault::Api(ApiError::NotFound { .. })) if self.has_restart => {
+                    let failures = vec![group.entry.record_fault(fault)];
+                    Err(WalletError::GatewaysFailed { failures }.into())
+                }
+                Err(fault) => Err(fault.into()),
             }
-            Ok(group.entry)
         });
         let entry = entry.await?;
         (exchanges.into_inner().into_iter())
@@ -348,9 +416,7 @@ impl OperatorPool {
             self.record_reply();
             match reply {
                 // A retry needs fresh query keys, so it creates the call again.
-                Err(GatewayFault::Api(shardnote_api::ApiError::Overloaded { .. }))
-                    if total_delay < timeout =>
-                {
+                Err(GatewayFault::Api(ApiError::Overloaded { .. })) if total_delay < timeout => {
                     let delay = backoff.take_delay();
                     self.context.clock.sleep(delay).await;
                     total_delay += delay;
@@ -383,23 +449,36 @@ impl OperatorPool {
         .await;
     }
 
-    /// Returns all gateways in order of preference. Those of a suspected peer would cost a timeout.
+    /// Returns all gateways in order of preference. Those of a suspected operator could cost a timeout, so
+    /// the latest suspect is last.
     fn list_gateways(&self) -> Vec<Arc<Gateway>> {
-        let (context, suspect) = (&self.context, self.lock_state().suspected_peer.clone());
+        let (context, state) = (&self.context, self.lock_state());
+        let duration = context.get_epoch_duration(SUSPICION_EPOCH_COUNT);
+        let suspects = Vec::from_iter(state.operators.iter().filter_map(|operator| {
+            let time = *state.suspicion_times.get(&operator.name)?;
+            (context.clock.measure_since(time) < duration).then_some((operator, time))
+        }));
         let mut gateways = context.gateways.list_by_preference();
-        if let Some((operator, time)) = suspect
-            && context.clock.measure_since(time) < context.get_epoch_duration(SUSPICION_EPOCH_COUNT)
-        {
-            gateways.sort_by_key(|gateway| operator.urls.iter().any(|url| gateway.has_url(url)));
-        }
+        gateways.sort_by_cached_key(|gateway| {
+            (suspects.iter())
+                .find_map(|(operator, time)| has_gateway(operator, gateway).then_some(*time))
+        });
         gateways
+    }
+
+    fn suspect_operators(&self, is_suspected: impl Fn(&Arc<Operator>) -> bool) {
+        let (state, now) = (&mut *self.lock_state(), self.context.clock.monotonic_time());
+        let suspects = state
+            .operators
+            .iter()
+            .filter(|operator| is_suspected(operator));
+        (state.suspicion_times).extend(suspects.map(|operator| (operator.name.clone(), now)));
     }
 
     /// Returns `entry` with the preferred peers among the other operators.
     fn select_group(&self, entry: &Arc<Gateway>) -> Result<QueryGroup, GatewayFault> {
         let mut operators = self.lock_state().operators.clone();
-        let is_entry =
-            |operator: &Arc<Operator>| operator.urls.iter().any(|url| entry.has_url(url));
+        let is_entry = |operator: &Arc<Operator>| has_gateway(operator, entry);
         let entry_operator = operators.remove(
             operators
                 .iter()

@@ -3,12 +3,11 @@
 use std::ops::RangeInclusive;
 
 use futures::future::try_join;
-use shardnote_api::ApiError;
 use shardnote_pir::{Cursor, Manifest, Scope};
 use shardnote_protocol::{header::Header, request::TAG_PERIOD_MS};
 use shardnote_wallet_core::{
     backend::SyncProgress,
-    error::{GatewayFault, Result, WalletError},
+    error::Result,
     headers::find_last_header_before,
     platform::Callback,
     store::{Store, SyncedBlock},
@@ -21,7 +20,7 @@ use crate::{
     head::Head,
     hit::Hit,
     issue::skip_unpaid_indexes,
-    operators::{DECODING_TICKS_PER_EPOCH, OperatorPool},
+    operators::{DECODING_TICKS_PER_EPOCH, OperatorPool, is_manifest_expired},
     search::TagSearch,
     state::{LightState, ReadPosition, ScanStart, are_heads_applied, read_search},
     tables::TableReader,
@@ -49,8 +48,12 @@ struct TableFindings {
 impl Synchronizer {
     /// Runs a complete sync. It commits as it goes, so an interrupted one resumes.
     pub async fn sync_completely(&self) -> Result<()> {
+        let restarting = Self {
+            pool: self.pool.clone().with_restart(),
+            ..self.clone()
+        };
         for _ in 0..MAX_RESTART_COUNT {
-            match self.read_to_checkpoint().await {
+            match restarting.read_to_checkpoint().await {
                 // Committing the closed days leaves less to read before the next window expires.
                 Err(error) if is_manifest_expired(&error) => self.read_closed_days().await?,
                 result => return result,
@@ -363,14 +366,4 @@ fn record_complete_sync(store: &Store, block: SyncedBlock) -> Result<()> {
         store.write_synced_block(block)?;
     }
     Ok(())
-}
-
-/// Operators answer queries on the window of a manifest only for a limited time.
-fn is_manifest_expired(error: &WalletError) -> bool {
-    let WalletError::GatewaysFailed { failures } = error else {
-        return false;
-    };
-    failures
-        .iter()
-        .any(|failure| matches!(failure.fault, GatewayFault::Api(ApiError::NotFound { .. })))
 }

@@ -7,9 +7,9 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use futures::FutureExt;
-use futures::future::join_all;
+use futures::future::try_join_all;
 use shardnote_api::{ApiError, ClientOptions, GatewayClient};
-use shardnote_pir::messages::{PeerRequest, PeerTask, PublicKeyBytes};
+use shardnote_pir::messages::{PeerFailure, PeerRequest, PeerTask, PublicKeyBytes, Reply};
 use shardnote_pir::operator::PeerAnswers;
 use shardnote_protocol::network::Network;
 use shardnote_protocol::operator::{OperatorKey, QUERY_OPERATOR_COUNT};
@@ -20,6 +20,7 @@ use tokio::time::{Instant, sleep, timeout};
 use super::Task;
 use crate::committee::OperatorGateways;
 use crate::monitoring::WorkloadMetrics;
+use crate::pending_calls::PendingCalls;
 
 const ANSWER_PEER_METHOD: &str = "/shardnote.v1.Tables/AnswerPeer";
 /// A gateway is *silent* from a probe that takes this many epochs until one that does not.
@@ -37,6 +38,8 @@ const QUERY_TIMEOUT_EPOCHS: u32 = 12;
 const LATE_MANIFEST_EPOCHS: u32 = 1;
 /// It then stays late for this many epochs, or until it attests a manifest in time.
 const LATE_EPOCHS: u32 = 8;
+/// A call ends after this many gateways of a peer have refused it. Each has asked all of its sync processes.
+const MAX_REFUSAL_COUNT: usize = 2;
 
 /// When something has last happened.
 #[derive(Default)]
@@ -46,16 +49,23 @@ struct LastEvent(Mutex<Option<Instant>>);
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum PeerError {
     Overloaded,
+    /// Its tables lack the window: they are behind, or it has no time to build an old one again.
+    NotFound,
     Other,
+}
+
+struct PeerGateway {
+    client: GatewayClient,
+    is_silent: watch::Receiver<bool>,
+    /// When a probe has last had a reply.
+    last_reply: Arc<LastEvent>,
+    pending_calls: PendingCalls,
 }
 
 /// The gateways of one operator.
 struct Peer {
-    /// Each with whether it is silent.
-    gateways: Vec<(GatewayClient, watch::Receiver<bool>)>,
-    /// When a probe has last had a reply, or else the start.
-    last_reply: Arc<LastEvent>,
-    /// The gateway that is tried first.
+    gateways: Vec<PeerGateway>,
+    /// The gateway that is tried first among those with equal costs.
     preferred_index: AtomicUsize,
     /// That of a call.
     last_failure: LastEvent,
@@ -64,6 +74,7 @@ struct Peer {
 
 pub struct Peers {
     peers: BTreeMap<PublicKeyBytes, Peer>,
+    started_at: Instant,
     own_last_refusal: LastEvent,
     epoch: Duration,
     metrics: Arc<WorkloadMetrics>,
@@ -83,6 +94,32 @@ impl LastEvent {
     }
 }
 
+impl Peer {
+    fn is_silent(&self) -> bool {
+        (self.gateways.iter()).all(|gateway| *gateway.is_silent.borrow())
+    }
+
+    fn has_reply_within(&self, duration: Duration) -> bool {
+        (self.gateways.iter()).any(|gateway| gateway.last_reply.is_within(duration))
+    }
+
+    /// Returns the indexes of the gateways in the order in which a call tries them. One whose probe is
+    /// overdue comes last, before it counts as silent.
+    fn sort_gateways(&self, epoch: Duration) -> Vec<usize> {
+        let first_index = self.preferred_index.load(Ordering::Relaxed);
+        let mut indexes = Vec::from_iter((first_index..self.gateways.len()).chain(0..first_index));
+        indexes.sort_by_cached_key(|&index| {
+            let gateway = &self.gateways[index];
+            (
+                *gateway.is_silent.borrow(),
+                !gateway.last_reply.is_within(epoch),
+                gateway.pending_calls.compute_cost(),
+            )
+        });
+        indexes
+    }
+}
+
 impl Peers {
     /// Adds a task that probes each gateway of the other operators to `tasks`.
     pub fn start(
@@ -99,22 +136,25 @@ impl Peers {
                 continue;
             }
             let gateways = OperatorGateways::new(network, operator, Some(own_key), client_options);
-            let last_reply = Arc::<LastEvent>::default();
-            last_reply.record_event();
             let gateways = gateways.clients.into_iter().map(|client| {
                 let (sender, is_silent) = watch::channel(false);
+                let last_reply = Arc::<LastEvent>::default();
                 tasks.spawn(probe_gateway(
                     client.clone(),
                     sender,
                     last_reply.clone(),
                     epoch,
                 ));
-                (client, is_silent)
+                PeerGateway {
+                    client,
+                    is_silent,
+                    last_reply,
+                    pending_calls: PendingCalls::default(),
+                }
             });
             let peer = Peer {
                 gateways: gateways.collect(),
                 preferred_index: AtomicUsize::new(0),
-                last_reply,
                 last_failure: LastEvent::default(),
                 last_late_manifest: LastEvent::default(),
             };
@@ -122,6 +162,7 @@ impl Peers {
         }
         Self {
             peers,
+            started_at: Instant::now(),
             own_last_refusal: LastEvent::default(),
             epoch,
             metrics: metrics.clone(),
@@ -141,7 +182,7 @@ impl Peers {
     fn has_available_group(&self) -> bool {
         let duration = self.epoch * UNAVAILABLE_EPOCHS;
         let is_available = |peer: &&Peer| {
-            peer.last_reply.is_within(duration)
+            (self.started_at.elapsed() < duration || peer.has_reply_within(duration))
                 && !peer.last_failure.is_within(duration)
                 && !self.is_late(peer)
         };
@@ -149,23 +190,43 @@ impl Peers {
         own_count + self.peers.values().filter(is_available).count() >= QUERY_OPERATOR_COUNT
     }
 
-    /// Sends `requests` while `own_part` runs. If that fails, it cancels them. After it, a peer that
-    /// is not silent has several epochs, because a retry repeats all 4 passes.
+    /// Returns the index of a request for a silent peer, unless a query needs that peer. It may have just returned.
+    fn find_replaceable_silent_peer(&self, requests: &[PeerRequest]) -> Option<usize> {
+        let responsive_count = 1 + self.peers.values().filter(|peer| !peer.is_silent()).count();
+        let is_silent = |request: &PeerRequest| {
+            (self.peers.get(&request.key.operator_key)).is_some_and(Peer::is_silent)
+        };
+        (requests.iter().position(is_silent)).filter(|_| responsive_count >= QUERY_OPERATOR_COUNT)
+    }
+
+    /// Sends `requests` while `own_part` runs. The first failure cancels the rest. After `own_part`, a peer
+    /// that is not silent has several epochs, because a retry repeats all 4 passes.
     ///
-    /// An overloaded or late peer counts as failed only if the wallet can replace it. Otherwise the call
-    /// waits for a late one, and fails as overloaded for an overloaded one, so that the wallet backs off.
+    /// A peer that is overloaded, is late or lacks an old window counts as failed only if the wallet can replace
+    /// it. Otherwise the call waits for a late one, and fails with the error of any other, so that the wallet
+    /// backs off or starts again.
     pub async fn forward_during<T>(
         &self,
         requests: &[PeerRequest],
+        has_old_window: bool,
         own_part: impl Future<Output = Result<T, ApiError>>,
-    ) -> Result<(T, PeerAnswers), ApiError> {
+    ) -> Result<Reply<(T, PeerAnswers)>, ApiError> {
+        let name_peer = |index: usize| {
+            Ok(Err(PeerFailure {
+                peer_index: index as u8,
+            }))
+        };
+        if let Some(index) = self.find_replaceable_silent_peer(requests) {
+            self.metrics.table_failures.count_event("peer_silent");
+            return name_peer(index);
+        }
         let (duration_sender, own_duration) = oneshot::channel();
         let run_own_part = async {
             let start_time = Instant::now();
-            let value = own_part.await?;
+            let value = own_part.await.map_err(Err)?;
             // The send fails if all peers have already answered.
             duration_sender.send(start_time.elapsed()).ok();
-            Ok::<_, ApiError>(value)
+            Ok(value)
         };
         let own_duration = own_duration
             .map(Result::<Duration, _>::unwrap_or_default)
@@ -189,19 +250,21 @@ impl Peers {
             self.await_manifest(peer, id.window_end > 0, call, lateness)
                 .await
         });
-        let (value, results) = tokio::try_join!(run_own_part, join_all(calls).map(Ok))?;
-        let errors = Vec::from_iter(results.iter().filter_map(|result| result.as_ref().err()));
-        if !errors.is_empty()
-            && errors.iter().all(|&&error| error == PeerError::Overloaded)
-            && !self.has_available_group()
-        {
-            return Err(ApiError::Overloaded {
-                detail: format!(
-                    "fewer than {QUERY_OPERATOR_COUNT} operators have time for a query"
-                ),
+        let calls = calls
+            .enumerate()
+            .map(async |(index, call)| match call.await {
+                Ok(answer) => Ok(Some(answer)),
+                // The other peers' replies tell whether the wallet can replace this one.
+                Err(PeerError::Overloaded) if self.has_available_group() => Ok(None),
+                Err(PeerError::Overloaded) => Err(Err(build_overload_error())),
+                Err(PeerError::NotFound) if has_old_window && !self.has_available_group() => {
+                    let detail = "a peer no longer has the window of the manifest".into();
+                    Err(Err(ApiError::NotFound { detail }))
+                }
+                Err(PeerError::NotFound | PeerError::Other) => Err(name_peer(index)),
             });
-        }
-        Ok((value, results.into_iter().map(Result::ok).collect()))
+        tokio::try_join!(run_own_part, try_join_all(calls))
+            .map_or_else(|reply| reply, |parts| Ok(Ok(parts)))
     }
 
     /// Awaits `call`, which attests a manifest, unless `peer` is late and can be replaced. So the tables of one
@@ -233,7 +296,7 @@ impl Peers {
         Err(PeerError::Other)
     }
 
-    /// Tries the operator's gateways in turn until one answers or `expiry` completes.
+    /// Tries the operator's gateways in turn until one answers, [`MAX_REFUSAL_COUNT`] refuse, or `expiry` completes.
     async fn call_peer(
         &self,
         peer: &Peer,
@@ -242,22 +305,26 @@ impl Peers {
     ) -> Result<Vec<u8>, PeerError> {
         let (gateways, preferred_index, mut expiry) =
             (&peer.gateways, &peer.preferred_index, pin!(expiry));
-        let mut error = PeerError::Other;
-        let first_index = preferred_index.load(Ordering::Relaxed);
+        let (mut error, mut refusal_count) = (PeerError::Other, 0);
         // However many gateways of the operator are silent, they delay a call only once.
         let silent_timeout = sleep(self.epoch / SILENT_TIMEOUT_DIVISOR).shared();
-        for index in (first_index..gateways.len()).chain(0..first_index) {
-            let (client, mut is_silent) = (&gateways[index].0, gateways[index].1.clone());
+        for index in peer.sort_gateways(self.epoch) {
+            let gateway = &gateways[index];
+            let (client, mut is_silent) = (&gateway.client, gateway.is_silent.clone());
+            let call = client.call_with_payload(ANSWER_PEER_METHOD, request, Duration::ZERO);
             let wait_for_silence = async {
                 silent_timeout.clone().await;
                 drop(is_silent.wait_for(|&is_silent| is_silent).await);
             };
             let (cause, has_expired) = tokio::select! {
-                result = client.call_with_payload(ANSWER_PEER_METHOD, request, Duration::ZERO) => match result {
+                result = gateway.pending_calls.run_call(call) => match result {
                     Ok(answer) => return Ok(answer),
-                    Err(ApiError::NotFound { .. }) => ("peer_behind", false),
+                    Err(ApiError::NotFound { .. }) => {
+                        (error, refusal_count) = (PeerError::NotFound, refusal_count + 1);
+                        ("peer_behind", false)
+                    }
                     Err(ApiError::Overloaded { .. }) => {
-                        error = PeerError::Overloaded;
+                        (error, refusal_count) = (PeerError::Overloaded, refusal_count + 1);
                         ("peer_overloaded", false)
                     }
                     Err(_) => ("peer_failed", false),
@@ -267,12 +334,18 @@ impl Peers {
             };
             self.metrics.table_failures.count_event(cause);
             preferred_index.store((index + 1) % gateways.len(), Ordering::Relaxed);
-            if has_expired {
+            if has_expired || refusal_count == MAX_REFUSAL_COUNT {
                 break;
             }
         }
         peer.last_failure.record_event();
         Err(error)
+    }
+}
+
+fn build_overload_error() -> ApiError {
+    ApiError::Overloaded {
+        detail: format!("fewer than {QUERY_OPERATOR_COUNT} operators have time for a query"),
     }
 }
 
@@ -317,7 +390,8 @@ mod tests {
     type Reply = Result<Response<Payload>, Status>;
 
     struct MockPeer {
-        is_overloaded: bool,
+        refusal: Option<Status>,
+        call_count: Arc<AtomicUsize>,
         /// It answers only after a notification, and counts its calls.
         delay: Option<Arc<(Notify, AtomicUsize)>>,
     }
@@ -337,9 +411,10 @@ mod tests {
                 call_count.fetch_add(1, Ordering::Relaxed);
                 notify.notified().await;
             }
-            match self.is_overloaded {
-                true => Err(Status::resource_exhausted("its queue is full")),
-                false => Ok(Response::new(Payload::from_value(&vec![7u8]))),
+            self.call_count.fetch_add(1, Ordering::Relaxed);
+            match self.refusal.clone() {
+                Some(status) => Err(status),
+                None => Ok(Response::new(Payload::from_value(&vec![7u8]))),
             }
         }
     }
@@ -350,12 +425,31 @@ mod tests {
         overloaded_indexes: &[u8],
         delay: Option<Arc<(Notify, AtomicUsize)>>,
     ) -> (Peers, [PeerRequest; 3], JoinSet<Task>) {
+        let create_mock = |index| MockPeer {
+            refusal: (overloaded_indexes.contains(&index))
+                .then(|| Status::resource_exhausted("its queue is full")),
+            call_count: Arc::default(),
+            delay: delay.clone().filter(|_| index == 3),
+        };
+        let (peers, requests, tasks) = start_mocks(operator_count, 1, create_mock).await;
+        if overloaded_indexes.contains(&0) {
+            peers.record_own_refusal();
+        }
+        (peers, requests, tasks)
+    }
+
+    /// Like [`start_peers`]. The `gateway_count` gateways of an operator share its mock.
+    async fn start_mocks(
+        operator_count: u8,
+        gateway_count: usize,
+        create_mock: impl Fn(u8) -> MockPeer,
+    ) -> (Peers, [PeerRequest; 3], JoinSet<Task>) {
         let keys = Vec::from_iter((0..operator_count).map(|i| OperatorKey::from_seed(&[i; 32])));
         let (mut listeners, mut operators, mut tasks) = (Vec::new(), Vec::new(), JoinSet::new());
         for (index, key) in keys.iter().enumerate() {
             listeners.push(TcpListener::bind("127.0.0.1:0").await.unwrap());
             let url = format!("http://{}", listeners[index].local_addr().unwrap());
-            operators.push(key.to_operator(format!("operator-{index}"), vec![url]));
+            operators.push(key.to_operator(format!("operator-{index}"), vec![url; gateway_count]));
         }
         let network = Network {
             format_version: NETWORK_FILE_VERSION,
@@ -368,21 +462,13 @@ mod tests {
         for ((listener, key), index) in listeners.into_iter().zip(&keys).zip(0..) {
             let mut options = ServerOptions::default();
             crate::config::add_network_options(&mut options, &network, Some(key));
-            let is_overloaded = overloaded_indexes.contains(&index);
-            let delay = delay.clone().filter(|_| index == 3);
-            let routes = Routes::new(tables_server::TablesServer::new(MockPeer {
-                is_overloaded,
-                delay,
-            }));
+            let routes = Routes::new(tables_server::TablesServer::new(create_mock(index)));
             tasks.spawn(serve_router(listener, routes.into_axum_router(), options).map(Ok));
         }
         let (options, metrics) = (ClientOptions::default(), Arc::default());
         let mut peers = Peers::start(&network, &keys[0], &options, &metrics, &mut tasks);
         // No refusal expires on a slow machine.
         peers.epoch = Duration::from_secs(60);
-        if overloaded_indexes.contains(&0) {
-            peers.record_own_refusal();
-        }
         let requests = [1, 2, 3].map(|index| PeerRequest {
             key: SealedKey {
                 operator_key: keys[index].encryption_key().0,
@@ -398,13 +484,16 @@ mod tests {
         (peers, requests, tasks)
     }
 
-    /// Returns which peers have answered.
+    /// Returns which peers have not failed.
     async fn forward_requests(
         peers: &Peers,
         requests: &[PeerRequest],
     ) -> Result<Vec<bool>, ApiError> {
-        let ((), answers) = (peers.forward_during(requests, async { Ok(()) })).await?;
-        Ok(answers.iter().map(Option::is_some).collect())
+        let reply = peers.forward_during(requests, true, async { Ok(()) });
+        Ok(match reply.await? {
+            Ok(((), answers)) => answers.iter().map(Option::is_some).collect(),
+            Err(failure) => (0..3).map(|index| index != failure.peer_index).collect(),
+        })
     }
 
     async fn forward_call(
@@ -415,11 +504,69 @@ mod tests {
         forward_requests(&peers, &requests).await
     }
 
+    /// Returns 4 peers with 8 gateways each, and the number of calls of each operator.
+    async fn start_large_peers(
+        first_refusal: Option<Status>,
+    ) -> (
+        Peers,
+        [PeerRequest; 3],
+        JoinSet<Task>,
+        [Arc<AtomicUsize>; 5],
+    ) {
+        let call_counts = <[Arc<AtomicUsize>; 5]>::default();
+        let create_mock = |index| MockPeer {
+            refusal: first_refusal.clone().filter(|_| index == 1),
+            call_count: Arc::clone(&call_counts[usize::from(index)]),
+            delay: None,
+        };
+        let (peers, requests, tasks) = start_mocks(5, 8, create_mock).await;
+        (peers, requests, tasks, call_counts)
+    }
+
+    fn mark_silent(peers: &mut Peers, operator_index: u8) {
+        let key = OperatorKey::from_seed(&[operator_index; 32]).encryption_key();
+        let peer = peers.peers.get_mut(&key.0).unwrap();
+        peer.last_failure.record_event();
+        for gateway in &mut peer.gateways {
+            gateway.is_silent = watch::channel(true).1;
+        }
+    }
+
+    #[tokio::test]
+    async fn a_silent_peer_is_named_without_any_work_unless_a_query_needs_it() {
+        let (mut peers, requests, _tasks, call_counts) = start_large_peers(None).await;
+        mark_silent(&mut peers, 2);
+        let reply = peers.forward_during(&requests, false, std::future::pending::<Result<(), _>>());
+        assert_eq!(
+            reply.now_or_never(),
+            Some(Ok(Err(PeerFailure { peer_index: 1 })))
+        );
+        mark_silent(&mut peers, 4);
+        assert_eq!(forward_requests(&peers, &requests).await, Ok(vec![true; 3]));
+        let call_counts = call_counts.map(|count| count.load(Ordering::Relaxed));
+        assert_eq!(call_counts, [0, 1, 1, 1, 0]);
+    }
+
+    #[tokio::test]
+    async fn a_peer_without_an_old_window_is_asked_twice_and_named_only_if_it_has_a_replacement() {
+        let refusal = Status::not_found("it has no time to build the window again");
+        let (mut peers, requests, _tasks, call_counts) = start_large_peers(Some(refusal)).await;
+        let answers = forward_requests(&peers, &requests).await;
+        assert_eq!(answers, Ok(vec![false, true, true]));
+        assert_eq!(call_counts[1].load(Ordering::Relaxed), 2);
+        mark_silent(&mut peers, 4);
+        let result = forward_requests(&peers, &requests).await;
+        assert!(
+            matches!(result, Err(ApiError::NotFound { .. })),
+            "{result:?}"
+        );
+    }
+
     /// The mock peers have no health service, so they refuse every probe.
     #[tokio::test]
     async fn a_refused_probe_ends_the_silence_of_a_gateway() {
         let (peers, requests, mut tasks) = start_peers(4, &[], None).await;
-        let (client, _) = &peers.peers[&requests[0].key.operator_key].gateways[0];
+        let client = &peers.peers[&requests[0].key.operator_key].gateways[0].client;
         let (sender, mut is_silent) = watch::channel(true);
         tasks.spawn(probe_gateway(
             client.clone(),

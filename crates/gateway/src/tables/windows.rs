@@ -3,7 +3,7 @@
 //! At the peak, a build takes tens of milliseconds and every sync needs it. If the waiting requests
 //! blocked in the cache, they would hold all permits, and stop the passes and every other build.
 //!
-//! An old window may have left the cache, and its build takes up to seconds. Reads of old windows therefore run
+//! An old window may have left the cache, and its build takes up to seconds. Such builds therefore run
 //! one at a time. Otherwise delayed syncs would delay all others until their windows were old too.
 
 use std::collections::BTreeMap;
@@ -64,7 +64,6 @@ impl WindowBuilds {
         window_end: u64,
         mut read: impl FnOnce() -> Result<T, ApiError> + Send + 'static,
     ) -> Result<T, ApiError> {
-        let _permit = self.admit_read(window_end).await?;
         let state = self.get_state(window_end);
         loop {
             let mut states = state.subscribe();
@@ -78,10 +77,14 @@ impl WindowBuilds {
         }
     }
 
-    /// Returns the permit for an old window. After an epoch without one, the window counts as expired, so
-    /// the wallet starts again with a current manifest.
-    async fn admit_read(&self, window_end: u64) -> Result<Option<SemaphorePermit<'_>>, ApiError> {
-        if self.count_later_windows(window_end) < RECENT_WINDOW_COUNT {
+    /// Returns the permit for an old window that has left the cache. After an epoch without one, the window
+    /// counts as expired, so the wallet starts again with a current manifest.
+    pub async fn admit_read(
+        &self,
+        window_end: u64,
+        is_cached: impl FnOnce() -> bool,
+    ) -> Result<Option<SemaphorePermit<'_>>, ApiError> {
+        if !self.is_old(window_end) || is_cached() {
             return Ok(None);
         }
         let permit = timeout(self.epoch, self.old_window_permits.acquire()).await;
@@ -93,11 +96,12 @@ impl WindowBuilds {
         })
     }
 
-    fn count_later_windows(&self, window_end: u64) -> usize {
+    pub fn is_old(&self, window_end: u64) -> bool {
         let states = self.states.lock().expect("no holder panics");
         (states.range(window_end..))
             .filter(|(end, state)| **end > window_end && *state.borrow() == BuildState::Complete)
             .count()
+            >= RECENT_WINDOW_COUNT
     }
 
     fn get_state(&self, window_end: u64) -> watch::Sender<BuildState> {
@@ -151,18 +155,19 @@ mod tests {
     use super::*;
 
     #[tokio::test(start_paused = true)]
-    async fn a_read_of_an_old_window_delays_only_other_old_ones() {
+    async fn the_build_of_an_old_window_delays_only_other_such_builds() {
         let builds = WindowBuilds::new(Duration::from_secs(1), Arc::default());
         for window_end in 1..=RECENT_WINDOW_COUNT as u64 + 2 {
             let result = try_read(builds.get_state(window_end), &builds.metrics, || Ok(()));
             assert!(result.unwrap().is_ok());
         }
-        let permit = builds.admit_read(1).await.unwrap();
-        assert!(builds.admit_read(3).await.is_ok());
-        let result = builds.admit_read(2).await;
+        let permit = builds.admit_read(1, || false).await.unwrap();
+        assert!(builds.admit_read(3, || false).await.is_ok());
+        assert!(builds.admit_read(2, || true).await.is_ok());
+        let result = builds.admit_read(2, || false).await;
         assert!(matches!(result, Err(ApiError::NotFound { .. })));
         drop(permit);
-        assert!(builds.admit_read(2).await.is_ok());
+        assert!(builds.admit_read(2, || false).await.is_ok());
     }
 
     #[test]

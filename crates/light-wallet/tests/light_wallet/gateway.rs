@@ -53,6 +53,10 @@ pub enum Fault {
     Overloaded {
         method: &'static str,
     },
+    /// It answers each table call after 4 epochs, and every other call at once.
+    SlowTables,
+    /// It refuses each query after an epoch, as for a window that has left its cache.
+    ExpiredWindows,
     /// It answers after 4 epochs.
     Slow,
     /// It sends each segment after 4 epochs.
@@ -237,7 +241,16 @@ impl MemoryGateway {
         {
             tokio::time::sleep(4 * EPOCH).await;
         }
+        let is_query = method == Method::Query.path();
+        if fault == Some(Fault::SlowTables) && (is_query || method == Method::GetManifest.path()) {
+            tokio::time::sleep(4 * EPOCH).await;
+        }
         match fault {
+            Some(Fault::ExpiredWindows) if is_query => {
+                tokio::time::sleep(EPOCH).await;
+                let detail = "the gateway has no time to build the window again".into();
+                Err(ApiError::NotFound { detail })
+            }
             Some(Fault::Unreachable) => Err(ApiError::Unreachable {
                 detail: "connection refused".into(),
             }),

@@ -111,6 +111,15 @@ impl World {
     }
 
     pub async fn start_with_version(test_network: TestNetwork, version: BlockVersion) -> Arc<Self> {
+        Self::start_with_gateways(test_network, version, 1).await
+    }
+
+    /// Each operator has `gateway_count` gateways, which share its fault.
+    pub async fn start_with_gateways(
+        test_network: TestNetwork,
+        version: BlockVersion,
+        gateway_count: usize,
+    ) -> Arc<Self> {
         let genesis = Arc::clone(&test_network.genesis);
         let members = genesis
             .list_chains()
@@ -123,7 +132,9 @@ impl World {
         let operators = (0..OPERATOR_COUNT).map(|index| {
             OperatorKey::from_seed(&[index as u8; 32]).to_operator(
                 format!("operator-{index}"),
-                vec![format!("http://127.0.0.1:{}", index + 1)],
+                Vec::from_iter(
+                    (1..=gateway_count).map(|host| format!("http://127.0.0.{host}:{}", index + 1)),
+                ),
             )
         });
         let network = Network {
@@ -533,7 +544,7 @@ impl Connector for Host {
             .network
             .operators
             .iter()
-            .position(|operator| url.starts_with(&operator.urls[0]))
+            .position(|operator| operator.urls.iter().any(|other| url.starts_with(other)))
             .unwrap();
         Ok(Arc::new(MemoryGateway {
             world: Arc::clone(&self.0),

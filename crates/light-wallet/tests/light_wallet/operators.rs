@@ -1,11 +1,15 @@
 //! Operators that are down, slow or lying.
 
-use shardnote_protocol::request::RequestKind::Standing;
+use std::sync::Arc;
+
+use shardnote_protocol::{
+    header::BlockVersion, request::RequestKind::Standing, testing::TestNetwork,
+};
 use shardnote_wallet_core::PaymentStatus::Settled;
 
 use crate::{
     gateway::Fault,
-    harness::{EPOCH, FEE, HOME_SHARD, REMOTE_SHARD, World},
+    harness::{Device, EPOCH, FEE, HOME_SHARD, REMOTE_SHARD, World},
     ledger::OPERATOR_COUNT,
 };
 
@@ -178,4 +182,75 @@ async fn sync_leaves_an_entry_gateway_that_falls_silent_during_its_queries() {
     result.unwrap();
     let duration = started_at.elapsed();
     assert!((5 * EPOCH..7 * EPOCH).contains(&duration), "{duration:?}");
+}
+
+/// Returns a wallet with an unread payment of 5, and the index of its entry operator. Each operator has 8 gateways.
+async fn start_large_operators() -> (Arc<World>, Device, usize) {
+    let world =
+        World::start_with_gateways(TestNetwork::new(1, 2, 2), BlockVersion::NEWEST, 8).await;
+    let phone = world.create_funded_wallet(100).await;
+    let request = phone.issue_request(Standing).await;
+    world.save_traffic(20);
+    world.pay_request(&request, 5).await;
+    let entry_index = world.take_calls().last().unwrap().operator_index;
+    (world, phone.open_again(), entry_index)
+}
+
+/// A failed gateway regains its rank after 10 epochs.
+#[tokio::test(start_paused = true)]
+async fn long_sync_sends_no_table_call_to_the_operator_that_it_found_silent() {
+    let (world, phone, entry_index) = start_large_operators().await;
+    world.set_all_faults(Some(Fault::SlowTables));
+    world.set_fault(entry_index, Some(Fault::Silent));
+    let started_at = tokio::time::Instant::now();
+    assert_eq!(phone.sync_and_verify().await, 105);
+    assert!(started_at.elapsed() > 12 * EPOCH);
+    let mut calls = world.take_calls();
+    calls.retain(|call| {
+        call.operator_index == entry_index && ["GetManifest", "Query"].contains(&call.method)
+    });
+    assert_eq!(calls, []);
+}
+
+#[tokio::test(start_paused = true)]
+async fn sync_starts_again_at_the_first_refusal_of_its_window() {
+    let (world, phone, entry_index) = start_large_operators().await;
+    world.set_all_faults(Some(Fault::ExpiredWindows));
+    world.set_fault((entry_index + 1) % OPERATOR_COUNT, Some(Fault::Silent));
+    let offer_new_window = async {
+        let mut calls = Vec::new();
+        loop {
+            tokio::time::sleep(EPOCH / 200).await;
+            calls.extend(world.take_calls());
+            let mut later_calls = calls.iter().skip_while(|call| call.method != "Query");
+            if later_calls.any(|call| call.method == "GetManifest") {
+                break;
+            }
+        }
+        for index in (2..=OPERATOR_COUNT).map(|offset| (entry_index + offset) % OPERATOR_COUNT) {
+            world.set_fault(index, None);
+        }
+        calls.retain(|call| call.method == "Query");
+        calls
+    };
+    let (balance, queries) = tokio::join!(phone.sync_and_verify(), offer_new_window);
+    assert_eq!(balance, 105);
+    let has_one_entry = (queries.iter()).all(|call| call.operator_index == entry_index);
+    assert!(has_one_entry, "query_count={}", queries.len());
+}
+
+/// The first manifest of each attempt names a peer, for 4 groups at each of 10 entry gateways.
+#[tokio::test(start_paused = true)]
+async fn sync_without_4_operators_tries_only_2_gateways_of_each() {
+    let (world, phone, entry_index) = start_large_operators().await;
+    for offset in [1, 2] {
+        world.set_fault(
+            (entry_index + offset) % OPERATOR_COUNT,
+            Some(Fault::Unreachable),
+        );
+    }
+    assert!(phone.sync().await.unwrap_err().is_gateway_failure());
+    let calls = world.take_calls();
+    let call_count = (calls.iter().filter(|call| call.method == "GetManifest")).count();
+    assert!(call_count <= 40, "call_count={call_count}");
 }

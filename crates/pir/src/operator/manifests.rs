@@ -5,6 +5,7 @@ use std::ops::Range;
 
 use super::{
     Result, TableError,
+    cache::CacheKey,
     catalog::{Catalog, TagRange},
     tables::{State, Tables},
 };
@@ -87,6 +88,24 @@ impl Tables {
             }
         }
         Ok(manifest)
+    }
+
+    /// Tells whether the cache has all tables of the manifest `id` that have no file. It does not block.
+    pub fn is_manifest_cached(&self, id: ManifestId) -> bool {
+        let (Scope::Sync(cursor) | Scope::ClosedDays(cursor)) = id.scope else {
+            return false;
+        };
+        let Ok(selection) = self.select_tables(&self.read_state(), id, cursor) else {
+            return false;
+        };
+        let end = id.window_end;
+        let has_open_page = selection.is_complete && !end.is_multiple_of(self.geometry.page_size());
+        let page_keys =
+            has_open_page.then_some([CacheKey::NoteTable { end }, CacheKey::PageIndex { end }]);
+        let open_ranges = (selection.tag_ranges.into_iter()).filter(|range| !range.is_closed);
+        let tag_keys =
+            open_ranges.map(|range| [CacheKey::TagTable(range), CacheKey::TagHeader(range)]);
+        (tag_keys.chain(page_keys).flatten()).all(|key| self.is_cached(key))
     }
 
     fn describe_open_page(&self, window_end: u64) -> Result<PageInfo> {
