@@ -279,6 +279,7 @@ impl LoadCommand {
             } else {
                 0
             },
+            follows_statuses: true,
             ..defaults
         }
     }

@@ -23,13 +23,14 @@ use shardnote_protocol::{
     compact::Checkpoint,
     transaction::{Transaction, TransactionId},
 };
+use shardnote_wallet_core::store::ShardStatuses;
 use tokio::{
     sync::mpsc::Sender,
     time::{sleep, timeout},
 };
 
 use super::{Clock, Message};
-use crate::network::BenchmarkNetwork;
+use crate::{network::BenchmarkNetwork, workload::Workload};
 
 /// A received segment whose stateless checks have not run yet.
 type SegmentCheck = Box<dyn FnOnce(&CommitteeTracker) -> CheckedSegment + Send>;
@@ -143,6 +144,23 @@ impl Gateways {
             }
         };
         ids.into_iter().zip(replies).collect()
+    }
+
+    /// Sends the verified statuses of the root's newest block twice in each epoch, until `sender` is closed.
+    pub async fn follow_statuses(self: Arc<Self>, sender: Sender<Message>) {
+        let epoch = Duration::from_millis(self.committees.genesis().timing.epoch_ms);
+        while !sender.is_closed() {
+            // The root's follower changes the gateway after a failure.
+            let (client, _) = self.routes[&ChainId::Root].client();
+            if let Ok(status) = client.get_network_status().await
+                && status.verify(&self.committees).is_ok()
+            {
+                let update =
+                    |workload: &mut Workload| workload.record_statuses(ShardStatuses::new(status));
+                drop(sender.send(Message::Update(Box::new(update))).await);
+            }
+            sleep(epoch / 2).await;
+        }
     }
 
     /// Sends the blocks of `chain` from `next_height`, until `sender` is closed. Of a shard that

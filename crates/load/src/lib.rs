@@ -108,6 +108,8 @@ pub struct LoadOptions {
     pub drain_timeout_epoch_count: u64,
     /// Whether the blocks of the zones are checked too, from height 1.
     pub follows_zones: bool,
+    /// Whether synthetic payers apply rule WALLET-3. Without it, a fault test also loads a stalled route.
+    pub follows_statuses: bool,
     /// The caller's own wallets, whose transactions the checker opens with their viewing keys.
     pub external_wallets: Vec<shardnote_wallet::Wallet>,
 }
@@ -194,6 +196,7 @@ impl LoadOptions {
             payroll_row_count: 0,
             drain_timeout_epoch_count: 15,
             follows_zones: false,
+            follows_statuses: false,
             external_wallets: Vec::new(),
         }
     }
@@ -382,6 +385,9 @@ impl LoadRun {
                 clock,
                 sender,
             ));
+        }
+        if options.follows_statuses {
+            tasks.spawn(Arc::clone(&gateways).follow_statuses(sender.clone()));
         }
         let has_hot_shard = synthetic_traffic
             .is_some_and(|traffic| traffic.hot_shard_transfers_per_second.is_some());

@@ -171,6 +171,7 @@ fn collect_counts(result: &LoadResult) -> BTreeMap<String, BTreeMap<String, u64>
     let workload = [
         ("resubmissions", counters.resubmission_count),
         ("saved_after_refusal", counters.saved_after_refusal_count),
+        ("chain_behind", counters.chain_behind_count),
         ("probes", counters.probe_count),
         ("circuit_checks", counters.circuit_check_count),
         ("received_notes_spent", counters.respent_note_count),

@@ -3,6 +3,9 @@
 use shardnote_api::ApiError;
 use shardnote_wallet_core::error::{GatewayFault, WalletError};
 
+/// The cause of a wait that has read up to its end, and has shown no payment.
+pub(super) const UNPAID_CAUSE: &str = "unpaid";
+
 /// A failure that the generator itself has found.
 #[derive(Debug, thiserror::Error)]
 #[error("{detail}")]

@@ -100,8 +100,8 @@ pub struct MemberMeasurement {
     windows: Vec<Figures>,
     /// By step and cause.
     failures: BTreeMap<String, BTreeMap<String, WindowCounts>>,
-    /// The waits that ended unpaid after their payer had seen the payment settled.
-    missed_payments: WindowCounts,
+    /// The waits that ended without a payment that their payer had seen settled, by cause.
+    missed_payments: BTreeMap<String, WindowCounts>,
     /// The [`Figure::WalletBytes`] by the index of the payee's shard.
     shard_bytes: BTreeMap<u8, Histogram>,
     counts: BTreeMap<String, u64>,
@@ -211,8 +211,8 @@ impl MemberMeasurement {
         counts.compute_total()
     }
 
-    pub(super) fn add_missed_payment(&mut self, offset_ms: u64) {
-        self.missed_payments.add_event(offset_ms);
+    pub(super) fn add_missed_payment(&mut self, offset_ms: u64, cause: &str) {
+        (self.missed_payments.entry(cause.into()).or_default()).add_event(offset_ms);
     }
 
     pub(super) fn add_count(&mut self, name: &str, count: u64) {
@@ -244,7 +244,9 @@ impl MemberMeasurement {
                 self.get_failures(&step, &cause).add_counts(counts);
             }
         }
-        self.missed_payments.add_counts(part.missed_payments);
+        for (cause, counts) in part.missed_payments {
+            (self.missed_payments.entry(cause).or_default()).add_counts(counts);
+        }
         for (shard, values) in part.shard_bytes {
             (self.shard_bytes.entry(shard).or_default()).add_histogram(&values);
         }
@@ -293,13 +295,19 @@ impl MemberMeasurement {
         });
         let shard_bytes = (self.shard_bytes.iter())
             .map(|(&index, values)| (format!("shard-{index}"), describe_distribution(values)));
+        let mut missed_payments = WindowCounts::default();
+        (self.missed_payments.values())
+            .for_each(|counts| missed_payments.add_counts(counts.clone()));
+        let missed_causes =
+            (self.missed_payments.iter()).map(|(cause, counts)| (cause, list_counts(counts)));
         let mut details = json!({
             "distributions": distributions,
             "windows": windows,
             "failures": BTreeMap::from_iter(self.count_failures()),
             "failure_windows": BTreeMap::from_iter(failure_windows),
-            "missed_payment_count": self.missed_payments.compute_total(),
-            "missed_payment_windows": list_counts(&self.missed_payments),
+            "missed_payment_count": missed_payments.compute_total(),
+            "missed_payment_windows": list_counts(&missed_payments),
+            "missed_payment_causes": BTreeMap::from_iter(missed_causes),
             "wallet_bytes_by_shard": BTreeMap::from_iter(shard_bytes),
             "counts": self.counts,
             "cpu": self.describe_roles(report.get("member_payment_count").and_then(Value::as_u64)),
@@ -444,7 +452,7 @@ mod tests {
         first.add_value(10_000, Production, Figure::PayerMs, Some(900));
         for (part, shard_index, byte_count) in [(&mut first, 0, 100), (&mut second, 1, 9000)] {
             part.add_failure(5000, "payment", "chain_behind");
-            part.add_missed_payment(10_000);
+            part.add_missed_payment(10_000, ["said_open", "unknown"][usize::from(shard_index)]);
             part.add_wallet_bytes(0, Production, ShardId(shard_index), Some(byte_count));
         }
         second.add_failure(4999, "payment", "generator_no_payer");
@@ -458,6 +466,10 @@ mod tests {
         );
         assert_eq!(details["missed_payment_count"], 2);
         assert_eq!(details["missed_payment_windows"], json!([0, 0, 2]));
+        assert_eq!(
+            details["missed_payment_causes"],
+            json!({"said_open": [0, 0, 1], "unknown": [0, 0, 1]})
+        );
         assert_eq!(details["wallet_bytes_by_shard"]["shard-0"]["max"], 100);
         assert_eq!(report["wallet_p99_bytes"], 9000);
     }

@@ -3,6 +3,7 @@
 //! | Module | Job |
 //! |---|---|
 //! | `schedule` | The times of a payment's steps |
+//! | `admission` | Leaves out the payments for which the generator has no capacity |
 //! | `device`, `prover` | Run the production wallet core in memory, with simulated proofs |
 //! | `payments` | Runs and measures the payments of one kind of wallet |
 //! | `payers`, `production` | Fund the production wallets, and make their steps |
@@ -13,6 +14,7 @@
 //! | `cpu_samples` | Samples the CPU time of the gateways and the generator |
 //! | `causes`, `recorder`, `measurement` | Collect the mergeable figures, and report them |
 
+mod admission;
 mod causes;
 mod cpu_samples;
 mod device;

@@ -3,12 +3,14 @@
 use std::sync::{Arc, OnceLock};
 
 use anyhow::Result;
-use futures::FutureExt;
+use futures::{FutureExt, TryFutureExt};
 use rand::{RngExt, distr::weighted::WeightedIndex};
 use shardnote_protocol::{chain::ShardId, request::PaymentUri};
 use tokio::task::JoinSet;
 
 use super::{
+    admission::Admission,
+    causes::{UNPAID_CAUSE, get_cause},
     measurement::{Figure, WalletKind},
     prover::PaymentTimes,
     recorder::{Recorder, join_tasks, propagate_panic},
@@ -50,6 +52,7 @@ pub(super) struct MemberPayments<S> {
     shard_count: usize,
     rates: Vec<(ShardId, f64)>,
     recorder: Arc<Recorder>,
+    admission: Admission,
 }
 
 /// One payment of the schedule.
@@ -92,6 +95,7 @@ impl<S: PaymentSteps> MemberPayments<S> {
             shard_count,
             rates,
             recorder: Arc::clone(recorder),
+            admission: Admission::new(),
         })
     }
 
@@ -146,11 +150,10 @@ impl<S: PaymentSteps> MemberPayments<S> {
         let [invoice_step, payment_step, wait_step] =
             ["invoice", "payment", "wait"].map(|step| S::KIND.qualify_name(step));
         recorder.clock.sleep_until(invoice_ms).await;
-        let creation = recorder.run_step(
-            &invoice_step,
-            due_ms,
-            self.steps.create_invoice(destination),
-        );
+        let creation = recorder.run_step(&invoice_step, due_ms, async {
+            (self.admission).admit_payment(recorder.clock.time_ms().saturating_sub(invoice_ms))?;
+            self.steps.create_invoice(destination).await
+        });
         if let Some((waiting_payee, invoice)) = creation.await {
             self.record_delay(offset_ms, Figure::InvoiceMs, invoice_ms);
             let owner = invoice.address.owner;
@@ -166,17 +169,24 @@ impl<S: PaymentSteps> MemberPayments<S> {
                 );
                 payment.await;
             };
-            let wait = recorder.run_step(
-                &wait_step,
-                due_ms,
-                self.steps.wait_for_payment(waiting_payee, &mut payee),
-            );
+            let mut has_said_open = false;
+            let wait = (self.steps.wait_for_payment(waiting_payee, &mut payee))
+                .inspect_err(|error| has_said_open = get_cause(error) == UNPAID_CAUSE);
+            let wait = recorder.run_step(&wait_step, due_ms, wait);
             let ((), wait_end_ms) = tokio::join!(pay, wait.map(|_| recorder.clock.time_ms()));
             if payee.paid_ms.get().is_none()
-                && (payer.settled_ms).is_some_and(|settled_ms| settled_ms <= wait_end_ms)
+                && let Some(settled_ms) =
+                    (payer.settled_ms).filter(|&time_ms| time_ms <= wait_end_ms)
             {
+                let is_unminted = source != destination
+                    && recorder.is_unminted_since(destination, settled_ms).await;
+                let cause = match (has_said_open, is_unminted) {
+                    (false, _) => "unknown",
+                    (true, true) => "unminted",
+                    (true, false) => "said_open",
+                };
                 let mut measurement = recorder.lock_measurement();
-                measurement.add_missed_payment(offset_ms);
+                measurement.add_missed_payment(offset_ms, cause);
                 measurement.add_count(&S::KIND.qualify_name("missed_payments"), 1);
             }
         }

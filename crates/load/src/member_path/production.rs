@@ -20,7 +20,7 @@ use shardnote_wallet::{
 };
 
 use super::{
-    causes::StepError,
+    causes::{StepError, UNPAID_CAUSE},
     device::{Device, DeviceFactory, Session},
     measurement::WalletKind,
     pacing::poll_paid_wait_on_timer,
@@ -181,7 +181,7 @@ impl PaymentSteps for ProductionSteps {
         ensure!(
             status == RequestStatus::Paid,
             StepError {
-                cause: "unpaid",
+                cause: UNPAID_CAUSE,
                 detail: format!("the wait ended with status={status}"),
             }
         );

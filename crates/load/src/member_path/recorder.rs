@@ -7,8 +7,9 @@ use std::{
 
 use shardnote_checker::{Checker, PayeeView, Property};
 use shardnote_command::output::{describe_error, print_progress};
+use shardnote_protocol::chain::ShardId;
 use tokio::{
-    sync::mpsc::Sender,
+    sync::{mpsc::Sender, oneshot},
     task::{JoinError, JoinSet},
     time::timeout,
 };
@@ -110,6 +111,16 @@ impl Recorder {
     ) {
         // The receiver is gone once the run has ended.
         let _ = self.sender.send(Message::Update(Box::new(update))).await;
+    }
+
+    /// See [`Workload::is_unminted_since`].
+    pub(super) async fn is_unminted_since(&self, shard: ShardId, time_ms: u64) -> bool {
+        let ((sender, receiver), clock) = (oneshot::channel(), self.clock);
+        self.update_workload(move |workload| {
+            _ = sender.send(workload.is_unminted_since(shard, time_ms, clock.time_ms()));
+        })
+        .await;
+        receiver.await.unwrap_or(false)
     }
 
     pub(super) async fn record_payee_view(&self, kind: WalletKind, view: PayeeView) {

@@ -15,7 +15,7 @@ use shardnote_protocol::{
 use tokio::sync::oneshot;
 
 use super::{
-    causes::StepError,
+    causes::{StepError, UNPAID_CAUSE},
     device::DeviceFactory,
     measurement::WalletKind,
     payments::{Arrival, PayeeProgress, PayerProgress, PaymentSteps},
@@ -151,7 +151,7 @@ impl PaymentSteps for StorelessSteps {
         ensure!(
             received > 0,
             StepError {
-                cause: "unpaid",
+                cause: UNPAID_CAUSE,
                 detail: "the wait ended with status=unpaid".into(),
             }
         );

@@ -34,8 +34,10 @@ use shardnote_protocol::{
     field::FieldElement,
     keys::Diversifier,
     settlement::AnchorOpening,
+    spend_context::MAX_MINT_LAG_EPOCH_COUNT,
     transaction::Shape,
 };
+use shardnote_wallet_core::store::ShardStatuses;
 pub use synthetic::{HOT_SHARD, SyntheticTraffic};
 pub use trace::{Trace, TraceError, TraceRow};
 
@@ -80,6 +82,8 @@ pub struct WorkloadCounters {
     /// For each measured transaction that was given up, the time from its due time to the reply.
     pub refusal_delays_ms: Vec<u32>,
     pub resubmission_count: u64,
+    /// Rule WALLET-3: the cross-shard transfers that were not sent because a chain was behind.
+    pub chain_behind_count: u64,
     /// Transactions that a block saved after their payer had given up.
     pub saved_after_refusal_count: u64,
     /// Transactions of double spends and forgeries.
@@ -121,6 +125,8 @@ pub struct Workload {
     queue: SubmissionQueue,
     missing_opening_note_count: usize,
     counters: WorkloadCounters,
+    /// See [`Self::record_statuses`].
+    statuses: Option<ShardStatuses>,
 }
 
 impl Workload {
@@ -160,6 +166,7 @@ impl Workload {
             queue: SubmissionQueue::default(),
             missing_opening_note_count: 0,
             counters: WorkloadCounters::default(),
+            statuses: None,
         };
         for shard in shards {
             workload.fund_shard(shard);
@@ -237,6 +244,43 @@ impl Workload {
                 Event::Spendable(spendable) => self.receive_note(now_ms, *spendable),
             }
         }
+    }
+
+    /// Takes the statuses of a root block. From the first call on, synthetic payers apply rule WALLET-3.
+    pub fn record_statuses(&mut self, statuses: ShardStatuses) {
+        if (self.statuses.as_ref()).is_none_or(|old| old.epoch < statuses.epoch) {
+            self.statuses = Some(statuses);
+        }
+    }
+
+    /// Tells whether the root, which is running at `now_ms`, has no mint of `shard` since `time_ms`.
+    pub(crate) fn is_unminted_since(&self, shard: ShardId, time_ms: u64, now_ms: u64) -> bool {
+        (self.statuses.as_ref()).is_some_and(|statuses| {
+            now_ms <= statuses.timestamp_ms + self.get_max_lag_ms()
+                && statuses.timestamp_ms <= time_ms + statuses.get_lag_ms(shard)
+        })
+    }
+
+    fn get_max_lag_ms(&self) -> u64 {
+        MAX_MINT_LAG_EPOCH_COUNT * self.checker.genesis().timing.epoch_ms
+    }
+
+    /// Rule WALLET-3: tells whether a wallet would refuse `job` at `now_ms`.
+    fn is_chain_behind(&self, job: &Job, now_ms: u64) -> bool {
+        let (Some(statuses), Purpose::Retail) = (&self.statuses, job.purpose) else {
+            return false;
+        };
+        let source = self.options.members.get_shard(job.payer);
+        job.payments.iter().any(|payment| {
+            let destination = match &payment.payee {
+                Payee::Member(member) => self.options.members.get_shard(*member),
+                Payee::External(output) => output.address.shard,
+            };
+            let lag_ms = (now_ms.saturating_sub(statuses.timestamp_ms))
+                .max(statuses.get_lag_ms(source))
+                .max(statuses.get_lag_ms(destination));
+            destination != source && lag_ms > self.get_max_lag_ms()
+        })
     }
 
     /// Returns the transactions whose payers start to prove by `now_ms`.
@@ -386,6 +430,11 @@ impl Workload {
         for (offset_ms, arrival) in arrivals {
             let due_ms = first_due_ms + offset_ms;
             match arrival {
+                Arrival::Job(job) if self.is_chain_behind(&job, now_ms) => {
+                    self.counters.chain_behind_count += 1;
+                    self.record_unsent_job(due_ms, &job);
+                    self.return_inputs(job);
+                }
                 Arrival::Job(job)
                     if self.building_count + self.ready_jobs.len() < MAX_BUILDING_COUNT =>
                 {

@@ -25,10 +25,12 @@ use shardnote_load::{
 use shardnote_proof::{ProvingKey, Verifier};
 use shardnote_protocol::{
     chain::{ChainId, ShardId},
+    compact::NetworkStatus,
     genesis::CircuitKeys,
     testing::TestNetwork,
     transaction::Transaction,
 };
+use shardnote_wallet_core::store::ShardStatuses;
 
 use crate::scenario::read_new_blocks;
 
@@ -269,6 +271,26 @@ fn refunds_are_spent_again_and_satisfy_the_circuit() {
     assert_eq!(list_safety_violations(&history), [""; 0]);
     assert_eq!(count_outcomes(&history, Outcome::Refunded), 50);
     assert!(counters.respent_note_count > 0 && counters.circuit_check_count >= 50);
+}
+
+/// Rule WALLET-3.
+#[test]
+fn payers_send_only_same_shard_transfers_while_the_root_is_behind() {
+    let mut driver = Driver::start(create_traffic(8.0, 5000), &[0, 1], 1000);
+    let block = driver.ledger.chains[&ChainId::Root].blocks.last().unwrap();
+    let mut proof = driver.ledger.network.certify_header(&block.header);
+    proof.header.context.timestamp_ms = driver.start_ms - 4000;
+    let status = NetworkStatus::from_body(proof, &block.body).unwrap();
+    driver.workload.record_statuses(ShardStatuses::new(status));
+    let LoadResult {
+        history, counters, ..
+    } = driver.finish();
+    for record in &history.transfers {
+        let is_sent = record.outcome != Outcome::Unsent;
+        assert_eq!(is_sent, record.source == record.destination, "{record:?}");
+    }
+    let unsent_count = count_outcomes(&history, Outcome::Unsent);
+    assert!(unsent_count > 0 && counters.chain_behind_count == unsent_count as u64);
 }
 
 #[test]
