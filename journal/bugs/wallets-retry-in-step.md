@@ -15,5 +15,5 @@
 - Test: `refused_wait_backs_off_and_then_shows_its_payment`, `failed_syncs_of_a_wait_back_off`,
   `pending_payment_causes_no_sync_while_its_head_is_unspent`.
 - Cost: after an overload, a wait or a payment resumes up to 3 epochs later, and a wait's sync up to 15.
-- Not changed: a wait whose next table is gone at two operators still syncs, because nothing else finds a payment in it. A late stream
-  still asks every gateway for a fence if the first has none.
+- Not changed: a wait whose next table is gone at two operators still syncs, because nothing else finds a payment in it.
+- Later: a late stream [asks only two gateways](late-wait-asks-every-gateway.md) for a fence.

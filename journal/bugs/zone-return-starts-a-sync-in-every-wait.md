@@ -13,3 +13,7 @@ stream as a refusal, and a stream can catch up with more tables than one update 
 **Test.** `mint_after_a_long_stall_starts_no_sync` and `tables_stay_until_a_stalled_shard_has_minted_them_or_they_exceed_the_limit`.
 
 **Cost.** While a shard is stalled at the peak, each serving process grows by 14 MB/s, up to its limit of 1,536 MiB.
+
+Another 505 waits, which were due when the zone stopped, also counted as missed. The root accepts a payment for a shard until that is `refund_timeout` behind, and
+payers send such payments for about 4 s. That predicts 500 of them, from 125 cross-shard payments/s to the zone. Their payees could not spend them before the zone
+returned, which was after their waits had ended. The generator now reports such waits as `unminted`.

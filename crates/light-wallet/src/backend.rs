@@ -428,11 +428,11 @@ impl Backend for LightBackend {
         Box::pin((self.fence_schedule).run_beside(Box::pin(self.poll_payments(Some(request)))))
     }
 
-    fn stop_polling(&self) {
+    fn stop_polling(&self) -> Option<Duration> {
         // Otherwise another task is polling.
-        if let Ok(mut waiter) = self.waiter.try_lock() {
-            waiter.pause();
-        }
+        let mut waiter = self.waiter.try_lock().ok()?;
+        waiter.pause();
+        Some(waiter.get_read_time())
     }
 
     fn poll_transactions(&self) -> BoxFuture<'_, Result<()>> {

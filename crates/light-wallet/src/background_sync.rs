@@ -17,6 +17,8 @@ pub(crate) struct BackgroundSync {
     sync: Option<BoxFuture<'static, Result<()>>>,
     started_at: Duration,
     error: Option<WalletError>,
+    /// `None` until a gateway has claimed a conflict.
+    may_scan: Option<bool>,
 }
 
 /// Rule HEAD-9: omits the sync if the transaction can only stay pending, as on a stalled shard.
@@ -33,7 +35,27 @@ async fn sync_unless_pending(synchronizer: &Synchronizer) -> Result<()> {
     }
 }
 
+/// Rule HEAD-9: reads the transaction that has spent the head through one gateway, if queries fail.
+async fn sync_or_scan(synchronizer: &Synchronizer) -> Result<()> {
+    let scanner = Synchronizer {
+        pool: synchronizer.pool.clone().with_affinity(),
+        on_progress: synchronizer.on_progress.clone(),
+    };
+    match sync_unless_pending(synchronizer).await {
+        Err(error) if error.is_gateway_failure() => match scanner.scan_since_last_sync().await? {
+            true => Ok(()),
+            false => Err(error),
+        },
+        result => result,
+    }
+}
+
 impl BackgroundSync {
+    /// Lets the next sync fall back to a scan. That can take 128 MiB, so only the first call counts.
+    pub fn record_conflict(&mut self) {
+        self.may_scan.get_or_insert(true);
+    }
+
     /// Starts a sync and returns true, unless one is running.
     pub fn start_sync(&mut self, synchronizer: &Synchronizer) -> bool {
         if self.sync.is_some() {
@@ -41,9 +63,13 @@ impl BackgroundSync {
         }
         self.started_at = synchronizer.pool.context.clock.monotonic_time();
         let synchronizer = synchronizer.clone();
-        self.sync = Some(Box::pin(
-            async move { sync_unless_pending(&synchronizer).await },
-        ));
+        let may_scan = self.may_scan.as_mut().is_some_and(std::mem::take);
+        self.sync = Some(Box::pin(async move {
+            match may_scan {
+                true => sync_or_scan(&synchronizer).await,
+                false => sync_unless_pending(&synchronizer).await,
+            }
+        }));
         true
     }
 

@@ -7,7 +7,7 @@ use std::{
 };
 
 use futures::{StreamExt, stream};
-use shardnote_api::{FollowEvent, ResponseStream};
+use shardnote_api::{FollowEvent, ResponseStream, SubmitErrorCode};
 use shardnote_pir::list_tag_days;
 use shardnote_protocol::{
     compact::NetworkStatus,
@@ -63,6 +63,8 @@ struct Subscription {
     has_verdict: bool,
     /// The nodes have refused the transaction permanently, as the gateway claims.
     is_refused: bool,
+    /// That refusal names a spent input.
+    has_conflict: bool,
     deadline: Duration,
 }
 
@@ -85,6 +87,8 @@ pub(crate) struct Follower {
     sync: BackgroundSync,
     /// The gateway that has ended the last stream early.
     suspect: Option<Arc<Gateway>>,
+    /// Whether a gateway has claimed that another transaction has spent an input.
+    has_conflict: bool,
     /// A gateway's refusal is not authenticated, so it only brings this time forward.
     next_sync_at: Duration,
     next_submission_at: Duration,
@@ -130,6 +134,7 @@ impl Follower {
             subscription: None,
             sync: BackgroundSync::default(),
             suspect: None,
+            has_conflict: false,
             next_sync_at: context.clock.monotonic_time()
                 + context.get_epoch_duration(SYNC_DELAY_EPOCH_COUNT),
             next_submission_at: Duration::ZERO,
@@ -175,6 +180,7 @@ impl Follower {
                     // This gateway could prolong the sync beyond `UNIFORM_WAIT_EPOCH_COUNT`.
                     subscription.gateway.mark_failed();
                 }
+                self.has_conflict |= subscription.has_conflict && subscription.batch.is_none();
                 (self.suspect, self.next_sync_at) = (Some(subscription.gateway), Duration::ZERO);
                 Ok(true)
             }
@@ -225,6 +231,9 @@ impl Follower {
         self.sync.run_beside(pause).await;
         let now = context.clock.monotonic_time();
         self.next_submission_at = now + context.get_epoch_duration(1) / 2;
+        if self.has_conflict {
+            self.sync.record_conflict();
+        }
         if now >= self.next_sync_at && self.sync.start_sync(&self.synchronizer) {
             self.next_sync_at = now + context.get_epoch_duration(SYNC_DELAY_EPOCH_COUNT);
         }
@@ -287,6 +296,7 @@ impl Follower {
                 is_decided: false,
                 has_verdict: false,
                 is_refused: false,
+                has_conflict: false,
                 deadline,
             })
         })
@@ -318,6 +328,8 @@ impl Follower {
                 {
                     // Nodes also refuse a transaction that is saved, whose event then follows at once.
                     subscription.is_refused = true;
+                    subscription.has_conflict = (verdict.as_ref())
+                        .is_err_and(|error| error.code == SubmitErrorCode::Conflict);
                     subscription.deadline = clock.monotonic_time() + timeout / 16;
                 }
                 self.registry.lock_state().last_error = verdict.err().map(|error| error.detail);

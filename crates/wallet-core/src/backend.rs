@@ -82,8 +82,11 @@ pub trait Backend: MaybeSendSync {
         self.poll_chain()
     }
 
-    /// Ends the calls that polls leave open. The next poll continues without a gap.
-    fn stop_polling(&self) {}
+    /// Ends the calls that polls leave open. The next poll continues without a gap. Returns the monotonic
+    /// time up to which they have read the home shard, if a poll can succeed without reading it.
+    fn stop_polling(&self) -> Option<std::time::Duration> {
+        None
+    }
 
     /// Stores the unspent notes of `days` that a sync does not find, and returns them with their values.
     fn find_untagged_notes(

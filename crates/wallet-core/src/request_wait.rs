@@ -12,6 +12,9 @@ use crate::{
     requests::{RequestEntry, build_entry},
 };
 
+/// A wait that is further behind at its end cannot tell that its request is still open.
+const MAX_UNREAD_EPOCH_COUNT: u32 = 10;
+
 /// How a wait gets its result.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum WaitEnding {
@@ -37,6 +40,23 @@ async fn read_entry(context: &Context, id: PaymentId) -> Result<(RequestEntry, A
     read.await
 }
 
+impl Context {
+    /// Fails with `stale` if a wait that ends now has read the home shard only up to the monotonic time
+    /// `read_time`, and that is long ago.
+    pub fn check_read_time(&self, read_time: Duration) -> Result<()> {
+        match self.clock.measure_since(read_time) > self.get_epoch_duration(MAX_UNREAD_EPOCH_COUNT)
+        {
+            true => Err(self.account.build_stale_error()),
+            false => Ok(()),
+        }
+    }
+}
+
+/// Tells whether `error` only means that the wait has not read everything.
+fn is_read_failure(error: &WalletError) -> bool {
+    error.is_gateway_failure() || matches!(error, WalletError::Stale { .. })
+}
+
 impl<F: FnMut(&RequestEntry)> RequestWait<'_, F> {
     async fn update_entry(&mut self) -> Result<()> {
         let (entry, _) = read_entry(self.context, self.id.clone()).await?;
@@ -48,7 +68,7 @@ impl<F: FnMut(&RequestEntry)> RequestWait<'_, F> {
         Ok(())
     }
 
-    /// Polls until the monotonic time `deadline`, and returns the result of the last poll.
+    /// Polls until the monotonic time `deadline`, and fails if the last poll has, or if the polls are far behind.
     async fn poll_until(
         &mut self,
         backend: &dyn Backend,
@@ -65,14 +85,17 @@ impl<F: FnMut(&RequestEntry)> RequestWait<'_, F> {
                 self.update_entry().await?;
             }
         };
-        let timeout = deadline.saturating_sub(clock.monotonic_time());
-        let result = clock.run_with_timeout(timeout, polls).await;
-        backend.stop_polling();
-        result.unwrap_or(last_result)
+        let started_at = clock.monotonic_time();
+        let result = (clock.run_with_timeout(deadline.saturating_sub(started_at), polls)).await;
+        let read_time = backend.stop_polling();
+        result.unwrap_or(last_result)?;
+        read_time.map_or(Ok(()), |time| {
+            self.context.check_read_time(time.max(started_at))
+        })
     }
 }
 
-/// Calls `on_change` whenever the request `id` changes within `duration`. A failure of the gateways at
+/// Calls `on_change` whenever the request `id` changes within `duration`. A failure to read up to
 /// the end makes the result stale if it has a payment, and is an error otherwise.
 pub(crate) async fn wait_for_request(
     context: &Context,
@@ -96,7 +119,7 @@ pub(crate) async fn wait_for_request(
     };
     let read = async {
         match wait.poll_until(backend, request, deadline).await {
-            Err(error) if !error.is_gateway_failure() => Err(error),
+            Err(error) if !is_read_failure(&error) => Err(error),
             _ if ending == WaitEnding::Sync => backend.sync().await.map(drop),
             result => result,
         }
@@ -104,7 +127,7 @@ pub(crate) async fn wait_for_request(
     let result = context.await_with_deadline(deadline, read).await;
     wait.update_entry().await?;
     match result {
-        Err(error) if !error.is_gateway_failure() || wait.entry.payment_count == 0 => Err(error),
+        Err(error) if !is_read_failure(&error) || wait.entry.payment_count == 0 => Err(error),
         result => Ok(RequestEntry {
             stale: wait.entry.stale || result.is_err(),
             ..wait.entry

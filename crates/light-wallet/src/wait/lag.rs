@@ -28,6 +28,17 @@ pub(super) struct LagMonitor {
     withheld_at: Option<Duration>,
     /// When an update has last had an answer from a large table.
     large_answer_at: Option<Duration>,
+    read_time: Duration,
+    /// The oldest block whose minted leaves the reader has not reached. No failover resets it.
+    unread_block: Option<MintingBlock>,
+}
+
+#[derive(Clone, Copy)]
+struct MintingBlock {
+    minted_count: u64,
+    active_time_ms: u64,
+    /// When a timely stream would have delivered it.
+    due_at: Duration,
 }
 
 impl LagMonitor {
@@ -40,6 +51,8 @@ impl LagMonitor {
             unread_mint: None,
             withheld_at: None,
             large_answer_at: None,
+            read_time: Duration::ZERO,
+            unread_block: None,
         }
     }
 
@@ -48,6 +61,11 @@ impl LagMonitor {
         let max_delay = context.get_epoch_duration(MAX_DELAY_EPOCH_COUNT);
         compute_delay_ms(context.clock.monotonic_time(), self.timestamp_ms) - self.min_delay_ms
             > max_delay.as_millis() as i128
+    }
+
+    /// Returns the monotonic time up to which the streams have delivered the shard's blocks and tables.
+    pub fn read_time(&self) -> Duration {
+        self.read_time
     }
 
     /// Restarts the timeout of [`Self::check_fence`].
@@ -83,6 +101,13 @@ impl LagMonitor {
         let minted_count =
             (header.shard_summary()).map_or(0, |(_, summary)| summary.minted_seal.leaf_count);
         let newest = (minted_count, header.active_time_ms().unwrap_or(0));
+        let delay_ms = compute_delay_ms(received_at, self.timestamp_ms) - self.min_delay_ms;
+        let block = MintingBlock {
+            minted_count,
+            active_time_ms: newest.1,
+            due_at: received_at.saturating_sub(Duration::from_millis(delay_ms as u64)),
+        };
+        self.advance_read_time(block, next_position);
         self.unread_mint = [self.unread_mint, Some(newest)]
             .into_iter()
             .flatten()
@@ -103,6 +128,19 @@ impl LagMonitor {
         self.withheld_at = Some(received_at);
         let height = header.height;
         Err(GatewayFault::Behind { height })
+    }
+
+    /// Rule RECORD-9: a shard that stops minting within a tick leaves the rest of it to the tail tables.
+    fn advance_read_time(&mut self, newest: MintingBlock, next_position: u64) {
+        let is_read = |block: &MintingBlock| block.minted_count <= next_position;
+        let older = self.unread_block.take_if(|block| is_read(block));
+        let is_stalled =
+            (self.unread_block).is_some_and(|block| block.active_time_ms == newest.active_time_ms);
+        let read_block = (is_read(&newest) || is_stalled).then_some(newest).or(older);
+        self.read_time = read_block.map_or(self.read_time, |block| block.due_at);
+        if !is_read(&newest) {
+            self.unread_block.get_or_insert(newest);
+        }
     }
 
     /// Fails if the reader, which has `height`, has stayed behind a fence.

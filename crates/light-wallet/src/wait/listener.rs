@@ -112,9 +112,14 @@ impl Listener {
         self.received_at
     }
 
-    /// Tells whether the stream or the home shard has fallen behind.
+    /// Tells whether a stream is open, and it or the home shard has fallen behind.
     pub fn is_late(&self, context: &Context) -> bool {
-        self.lag.is_late(context)
+        self.stream.is_some() && self.lag.is_late(context)
+    }
+
+    /// Returns the monotonic time up to which the streams have delivered the shard's blocks and tables.
+    pub fn read_time(&self) -> Duration {
+        self.lag.read_time()
     }
 
     /// Handles one reply or one fault. Fails only if no group of operators starts a stream.

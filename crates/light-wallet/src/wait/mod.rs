@@ -90,6 +90,8 @@ pub(crate) struct Waiter {
     poll_due_at: Duration,
     last_poll_end: Duration,
     last_success_at: Duration,
+    /// The time up to which streams and earlier syncs have read the shard without a gap.
+    read_time: Duration,
 }
 
 impl WaitOrigins {
@@ -136,12 +138,18 @@ impl Waiter {
             poll_due_at: Duration::ZERO,
             last_poll_end: Duration::ZERO,
             last_success_at: Duration::ZERO,
+            read_time: Duration::ZERO,
         }
     }
 
     /// Tells whether a poll has succeeded after `time`.
     pub fn has_succeeded_since(&self, time: Duration) -> bool {
         self.last_success_at > time
+    }
+
+    /// Returns the monotonic time up to which the polls have read the home shard.
+    pub fn get_read_time(&self) -> Duration {
+        (self.read_time).max(self.origins.get_sync_start().unwrap_or_default())
     }
 
     /// Ends the stream and the periodic sync.
@@ -173,7 +181,7 @@ impl Waiter {
                 return Ok(end);
             }
         }
-        (self.listener, self.sync) = (None, None);
+        (self.listener, self.sync, self.read_time) = (None, None, self.get_read_time());
         self.origins.lock_origins().sync = None;
         context.clock.sleep_until(self.next_poll_at).await;
         self.next_poll_at = context.clock.monotonic_time() + context.get_epoch_duration(1);
@@ -238,6 +246,8 @@ impl Waiter {
         if is_whole_wallet {
             *poll_due_at = context.clock.monotonic_time() + context.get_epoch_duration(1);
         }
+        let is_gapless = self.tail_gap_at.is_none() || gapless_sync_start.is_some();
+        let read_time = &mut self.read_time;
         let receive = async {
             loop {
                 // Rule FENCE-5: without a sync the process is stale anyway, so a fence can only show
@@ -245,6 +255,9 @@ impl Waiter {
                 (context.fences())
                     .set_suspended(last_sync_start.is_none() && !listener.is_late(context));
                 let step = listener.receive_event(pool).await?;
+                if is_gapless && listener.tail_gap_at.is_none() {
+                    *read_time = listener.read_time().max(*read_time);
+                }
                 // Before its first sync, the process knows nothing about its other requests.
                 if let (Step::Stored { height, .. }, Some(_)) = (step, gapless_sync_start) {
                     (context.fences()).record_check(height);

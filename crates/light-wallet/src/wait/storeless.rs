@@ -42,6 +42,8 @@ struct StorelessListener<'a, F> {
     lag: LagMonitor,
     fault_count: usize,
     has_expired: bool,
+    /// The monotonic time up to which streams and syncs have read the shard without a gap.
+    read_time: Duration,
 }
 
 /// What the next request needs of the newest checkpoint.
@@ -87,6 +89,7 @@ impl StorelessWallet {
             has_tail_gap: false,
             fault_count: 0,
             has_expired: false,
+            read_time: clock.monotonic_time(),
         };
         let interval = context.get_epoch_duration(FENCE_INTERVAL_EPOCH_COUNT);
         let (fences, mut last_result) = (FenceSchedule::new(context.clone(), interval), Ok(()));
@@ -94,7 +97,9 @@ impl StorelessWallet {
         let streams = fences.run_beside(listener.read_streams(&mut last_result));
         match clock.run_with_timeout(duration, streams).await {
             Some(Err(error)) => Err(error),
-            None if listener.received == 0 => last_result.map(|()| 0),
+            None if listener.received == 0 => {
+                (last_result.and(context.check_read_time(listener.read_time))).map(|()| 0)
+            }
             None => Ok(listener.received),
         }
     }
@@ -109,7 +114,7 @@ impl<'a, F: FnMut()> StorelessListener<'a, F> {
     async fn read_streams(&mut self, last_result: &mut Result<()>) -> Result<Infallible> {
         let context = &self.pool().context;
         loop {
-            self.schedule_fences();
+            self.schedule_fences(false);
             // The large futures are boxed, because a wait spends nearly all of its time without them.
             let result = match Box::pin(self.open_stream()).await {
                 Ok(stream) => {
@@ -129,9 +134,10 @@ impl<'a, F: FnMut()> StorelessListener<'a, F> {
     }
 
     /// Rule FENCE-5: until its first sync, a wait fetches fences only while its stream is late.
-    fn schedule_fences(&self) {
+    fn schedule_fences(&self, has_stream: bool) {
         let context = &self.pool().context;
-        (context.fences()).set_suspended(!self.has_synced && !self.lag.is_late(context));
+        let is_late = has_stream && self.lag.is_late(context);
+        (context.fences()).set_suspended(!self.has_synced && !is_late);
     }
 
     async fn open_stream(&self) -> Result<RecordStream> {
@@ -163,7 +169,7 @@ impl<'a, F: FnMut()> StorelessListener<'a, F> {
         let mut pause = Duration::ZERO;
         self.lag.reset_timers();
         let fault = loop {
-            self.schedule_fences();
+            self.schedule_fences(true);
             let event = stream.receive_event(pause + pool.timeout() / 2).await;
             // After an update, a light wallet pauses until a tick before its timeout starts.
             pause = tick * u32::from(matches!(event, Ok(Event::Update(_))));
@@ -185,6 +191,9 @@ impl<'a, F: FnMut()> StorelessListener<'a, F> {
                 self.position.reader.height(),
                 context.clock.monotonic_time(),
             );
+            if !self.has_tail_gap {
+                self.read_time = self.read_time.max(self.lag.read_time());
+            }
             if let Err(fault) = result.and_then(|()| self.lag.check_fence(pool, height, now)) {
                 break fault;
             }
@@ -249,7 +258,9 @@ impl<'a, F: FnMut()> StorelessListener<'a, F> {
 
     /// Runs the complete sync of a light wallet, which creates the database.
     async fn run_sync(&mut self) -> Result<()> {
+        let started_at = self.pool().context.clock.monotonic_time();
         (WaitOrigins::default().run_sync(&self.wallet.synchronizer)).await?;
+        self.read_time = started_at;
         let balance = (self.pool().context).read_store(|store| store.compute_balance());
         self.record_value(balance.await?.private.0);
         (self.has_synced, self.has_tail_gap) = (true, false);

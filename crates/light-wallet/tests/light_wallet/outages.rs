@@ -269,6 +269,54 @@ async fn mint_after_a_long_stall_starts_no_sync() {
     assert_eq!(entry.unwrap().outcome, Some(Outcome::Paid));
 }
 
+/// Rule LIGHT-8. No call of the wallet fails in any of these cases.
+#[tokio::test(start_paused = true)]
+async fn wait_that_ends_far_behind_does_not_call_its_invoice_open() {
+    let stale = Err("stale");
+    for (fault, is_paid, expected) in [
+        (Some(Fault::WithholdAnswers), true, stale),
+        (Some(Fault::Stale { height: 1 }), true, stale),
+        (None, false, Ok(Some(Outcome::Wait))),
+    ] {
+        let world = World::start().await;
+        let phone = world.create_wallet().await;
+        let (entry, invoice) = phone.issue_entry(Invoice, None).await.unwrap();
+        world.set_all_faults(fault);
+        if is_paid {
+            world.save_income(REMOTE_SHARD, &invoice, 50);
+        }
+        let watch = phone.watch_request(entry.id.parse().unwrap(), 20 * EPOCH, |_| {});
+        let result = watch.await.map(|entry| entry.outcome);
+        assert_eq!(result.map_err(|error| error.code()), expected, "{fault:?}");
+    }
+}
+
+/// Rule HEAD-9.
+#[tokio::test(start_paused = true)]
+async fn device_with_an_outdated_head_pays_while_only_3_operators_run() {
+    let world = World::start().await;
+    let phone = world.create_funded_wallet(100).await;
+    let tablet = phone.copy_database();
+    assert_eq!(phone.pay_member("first", REMOTE_SHARD, 10).await, Settled);
+    (0..2).for_each(|index| world.set_fault(index, Some(Fault::Unreachable)));
+    assert_eq!(tablet.pay_member("second", REMOTE_SHARD, 10).await, Settled);
+    world.set_all_faults(None);
+    assert_eq!(tablet.sync_and_verify().await, 100 - 2 * (10 + FEE));
+}
+
+/// Rule FENCE-5.
+#[tokio::test(start_paused = true)]
+async fn late_stream_asks_two_gateways_for_each_fence() {
+    let world = World::start().await;
+    let phone = world.create_wallet().await;
+    let (entry, _) = phone.issue_entry(Invoice, None).await.unwrap();
+    world.set_all_faults(Some(Fault::Stale { height: 1 }));
+    world.take_calls();
+    let watch = phone.watch_request(entry.id.parse().unwrap(), 5 * EPOCH, |_| {});
+    watch.await.unwrap();
+    assert_eq!(count_calls(&world, ["GetFence"]), [2]);
+}
+
 #[tokio::test(start_paused = true)]
 async fn expired_streams_cause_a_sync_only_after_a_mint() {
     let world = World::start().await;

@@ -171,11 +171,15 @@ async fn failed_peer_is_not_the_next_entry_gateway() {
 async fn wallet_changes_its_entry_gateway_only_once_while_all_are_late() {
     let world = World::start().await;
     let phone = world.create_wallet().await;
-    let delay = watch_new_invoice(&phone, 16, |invoice, _| {
+    let (entry, invoice) = phone.issue_entry(Invoice, None).await.unwrap();
+    let pay_later = async {
+        world.wait_for_epochs(4).await;
         (0..5).for_each(|index| world.set_fault(index, Some(Fault::WithholdAnswers)));
-        world.save_income(REMOTE_SHARD, invoice, 50);
-    });
-    assert_eq!(delay.await, None);
+        world.save_income(REMOTE_SHARD, &invoice, 50);
+    };
+    let watch = phone.watch_request(entry.id.parse().unwrap(), 16 * EPOCH, |_| {});
+    let (result, ()) = tokio::join!(watch, pay_later);
+    assert_eq!(result.unwrap_err().code(), "stale");
     let calls = world.take_calls();
     let streams = calls.iter().filter(|call| call.method == "StreamRecords");
     assert_eq!(streams.count(), 2);

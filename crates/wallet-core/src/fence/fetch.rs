@@ -24,11 +24,14 @@ const TIMEOUT_EPOCH_COUNT: u32 = 6;
 /// after one epoch in which its entry gateway has answered no other call either.
 const LIGHT_FAILOVER_EPOCH_COUNT: u32 = 3;
 
-/// Returns a new fence of the process.
-pub(super) async fn fetch_fence(context: &Context) -> Option<VerifiedFence> {
+/// Returns a new fence of the process from one of `gateways`.
+pub(super) async fn fetch_fence(
+    context: &Context,
+    gateways: Vec<Arc<Gateway>>,
+) -> Option<VerifiedFence> {
     let index = context.fences().begin_request();
     let clock_offset_ms = read_clock_offset_ms(&*context.clock);
-    let height = fetch_fenced_header(context).await?.height;
+    let height = ask_gateways(context, gateways).await?.height;
     (context.fences()).update(|state| state.final_height = state.final_height.max(height));
     Some(VerifiedFence {
         index,
@@ -38,10 +41,15 @@ pub(super) async fn fetch_fence(context: &Context) -> Option<VerifiedFence> {
     })
 }
 
-/// Returns the block of the first valid fence of any gateway. It asks the next gateway after a failure
-/// or a delay, and keeps waiting for the earlier ones, because a stalled shard delays all of them.
+/// Returns the block of the first valid fence of any gateway.
 pub(crate) async fn fetch_fenced_header(context: &Context) -> Option<Header> {
-    let (clock, gateways) = (&context.clock, context.gateways.list_by_preference());
+    ask_gateways(context, context.gateways.list_by_preference()).await
+}
+
+/// Asks the next of `gateways` after a failure or a delay, and keeps waiting for the earlier ones,
+/// because a stalled shard delays all of them.
+async fn ask_gateways(context: &Context, gateways: Vec<Arc<Gateway>>) -> Option<Header> {
+    let clock = &context.clock;
     let next_delay = context.get_epoch_duration(1) / 4;
     let mut watches_entry = context.account.reads_by_tags();
     let mut delay = match watches_entry {

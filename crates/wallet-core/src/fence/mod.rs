@@ -83,7 +83,7 @@ impl Context {
     /// Fetches a fence, and then runs `sync`, which reads everything up to the newest block.
     /// Without a fence the sync still runs, and the wallet is stale.
     pub async fn sync_with_fence<T>(&self, sync: impl Future<Output = Result<T>>) -> Result<T> {
-        let fence = fetch_fence(self).await;
+        let fence = fetch_fence(self, self.gateways.list_by_preference()).await;
         let result = sync.await;
         let read_height = self.read_sync_state().await?.height;
         let confirmed_at = self.clock.monotonic_time();

@@ -28,14 +28,22 @@ impl FenceSchedule {
 
 async fn fetch_fences(context: Context, interval: Duration) -> Infallible {
     let clock = &context.clock;
-    let mut due_at = clock.monotonic_time() + interval;
+    let (mut due_at, mut failure_count) = (clock.monotonic_time() + interval, 0);
     loop {
         clock.sleep_until(due_at).await;
         if context.fences().read(|state| state.is_suspended) {
             (context.fences().wait_until(|state| !state.is_suspended)).await;
             due_at = clock.monotonic_time();
         }
-        let fence = fetch_fence(&context).await;
+        let mut gateways = context.gateways.list_by_preference();
+        // All waits of a stalled shard fail together, so each asks only one other gateway, in turn.
+        if context.account.reads_by_tags() && gateways.len() > 2 {
+            let index = 1 + failure_count % (gateways.len() - 1);
+            gateways.swap(1, index);
+            gateways.truncate(2);
+        }
+        let fence = fetch_fence(&context, gateways).await;
+        failure_count = fence.map_or(failure_count + 1, |_| 0);
         let now = clock.monotonic_time();
         context.fences().update(|state| match fence {
             Some(fence) => state.add_scheduled_fence(fence),
@@ -43,7 +51,7 @@ async fn fetch_fences(context: Context, interval: Duration) -> Infallible {
         });
         due_at = match fence {
             Some(_) => now.max(due_at + interval),
-            // A failure has asked every gateway.
+            // A failure has asked several gateways.
             None => now + interval.max(context.get_epoch_duration(1)),
         };
     }
