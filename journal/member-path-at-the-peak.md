@@ -110,3 +110,14 @@ An earlier comparison at 1,500 transfers/s saturated the nodes, and showed no di
 gain of the passes. Each change's own gain is in [record-bands](record-bands.md), [syncs-at-the-peak](syncs-at-the-peak.md),
 [tail-tables](tail-tables.md), [syncs-without-a-mint](syncs-without-a-mint.md), [gateway-costs](gateway-costs.md), [allocator](allocator.md),
 [wallet-cpu](wallet-cpu.md) and [member-load](member-load.md). Most have fewer than 3 alternating runs, on cores that builds shared.
+
+## Questions for the fourth run
+
+Serving processes now [keep and rebuild record tables](record-backfill.md), and [a sync avoids a lost operator](bugs/lost-operator-fails-syncs.md). Both failures
+were herds of thousands of wallets, which one machine cannot hold.
+
+1. Does any wait still miss its payment around a zone's outage or a power loss, at 2,500 member payments/s?
+2. Do syncs still fail while a site and its operator are cut off?
+3. Are transfers late during rolling restarts that are 15 s apart, as in the run of 0.4.0?
+
+Half the shards and half the operators' machines carry the same load for each machine as the third run at 5,000/s.
