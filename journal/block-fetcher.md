@@ -23,7 +23,7 @@ the archive only after its certificate and body digest are verified.
 | No block for 1/8 epoch | One more node is asked, and so on up to 4, then one more per epoch. A stream stays open until its first reply, and then while it brings blocks that no other has brought |
 | The source delivers blocks that are older than 1/2 epoch, or stays behind a certified head | It is raced against another node twice per epoch |
 | Such an old block has 16 KiB or more | Each stream is spread over 4 connections to its node, and is raced every 2 epochs, until 10 epochs after the last block of that size |
-| A block is older than 3 epochs | Each stream uses one connection, until the lag is below that and grows by 1/4 epoch again |
+| A block is older than 3 epochs | Each stream uses one connection, until the lag is below that and grows by 1/4 epoch again. A later release [measures stripes](bugs/backlog-on-one-connection.md) there |
 | Several streams are in the middle of a segment | After 1/2 epoch only the fastest stays open. No further source is asked for 4 to 32 epochs, unless it slows down |
 | No node streams a block for 2 epochs | Twice per epoch, the next gateway of the network file is asked too, and the history of the next node, which need not vote. For the root it also asks the next zone node |
 | A source sends invalid data | It is left out for 30 epochs |

@@ -4,7 +4,6 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, SystemTime};
 
-use futures::future::OptionFuture;
 use shardnote_protocol::encoding::get_encoded_size;
 use shardnote_protocol::genesis::Timing;
 use tokio::io::{self, AsyncReadExt, AsyncWriteExt};
@@ -16,15 +15,10 @@ use crate::mock_node::Behavior;
 
 #[derive(Default)]
 struct Link {
-    /// Shares the rate among all connections. With `None`, each one has the whole rate.
-    lock: Option<Mutex<()>>,
+    /// Shares the rate among all connections.
+    lock: Mutex<()>,
     /// The most response bytes that one connection has carried.
     max_connection_byte_count: AtomicUsize,
-}
-
-enum RateLimit {
-    Shared,
-    PerConnection,
 }
 
 /// Relays to `target`. The rate of responses on `link` is 640 KiB/s.
@@ -36,7 +30,7 @@ async fn relay_connection(client: TcpStream, target: String, link: Arc<Link>) ->
     while let byte_count @ 1.. = responses.read(&mut buffer).await? {
         total_byte_count += byte_count;
         (link.max_connection_byte_count).fetch_max(total_byte_count, Ordering::Relaxed);
-        let guard = OptionFuture::from(link.lock.as_ref().map(Mutex::lock)).await;
+        let guard = link.lock.lock().await;
         tokio::time::sleep(Duration::from_secs(1) * byte_count as u32 / (640 << 10)).await;
         drop(guard);
         client.write_all(&buffer[..byte_count]).await?;
@@ -45,11 +39,8 @@ async fn relay_connection(client: TcpStream, target: String, link: Arc<Link>) ->
 }
 
 /// Puts one link before all nodes of the shard.
-async fn insert_link(network: &MockNetwork, limit: RateLimit) -> Arc<Link> {
-    let link = Arc::new(Link {
-        lock: matches!(limit, RateLimit::Shared).then(Mutex::default),
-        ..Link::default()
-    });
+async fn insert_link(network: &MockNetwork) -> Arc<Link> {
+    let link = Arc::<Link>::default();
     for node in &network.nodes[&SHARD_CHAIN] {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         network.edit_network_file(|file| {
@@ -73,7 +64,7 @@ async fn a_slow_download_is_not_repeated_from_every_node() {
     });
     network.save_payments(SHARD, 2048);
     network.publish_blocks();
-    insert_link(&network, RateLimit::Shared).await;
+    insert_link(&network).await;
     let gateway = network.start_gateway().await;
     let wait_for_block = async {
         while !matches!(
@@ -96,7 +87,7 @@ async fn a_slow_download_is_not_repeated_from_every_node() {
 }
 
 /// Follows large blocks of `age_ms`. Returns the most bytes on one connection, and the chain's size.
-async fn follow_large_blocks(timing: Timing, age_ms: u64, limit: RateLimit) -> (usize, usize) {
+async fn follow_large_blocks(timing: Timing, age_ms: u64) -> (usize, usize) {
     let mut network = MockNetwork::start_with(1, 1, |parameters| {
         parameters.timing = timing;
         parameters.timestamp_ms =
@@ -108,7 +99,7 @@ async fn follow_large_blocks(timing: Timing, age_ms: u64, limit: RateLimit) -> (
     }
     network.set_chain_behavior(SHARD_CHAIN, Behavior::Dead);
     network.set_behavior(SHARD_CHAIN, [0], Behavior::Slow);
-    let link = insert_link(&network, limit).await;
+    let link = insert_link(&network).await;
     let gateway = network.start_gateway().await;
     network.assert_follows(&gateway, SHARD_CHAIN).await;
     let chain_size = get_encoded_size(&network.ledger.chains[&SHARD_CHAIN].blocks);
@@ -116,10 +107,11 @@ async fn follow_large_blocks(timing: Timing, age_ms: u64, limit: RateLimit) -> (
     (byte_count, chain_size)
 }
 
+/// The download ends before the first trial of stripes.
 #[tokio::test]
 async fn a_backlog_arrives_on_one_connection() {
     let (byte_count, chain_size) =
-        follow_large_blocks(Timing::from_epoch_ms(2000), 8000, RateLimit::Shared).await;
+        follow_large_blocks(Timing::from_epoch_ms(30_000), 120_000).await;
     assert!(
         byte_count > chain_size * 9 / 10,
         "byte_count={byte_count}, chain_size={chain_size}"
@@ -130,27 +122,12 @@ async fn a_backlog_arrives_on_one_connection() {
 #[tokio::test]
 async fn late_and_large_blocks_arrive_on_several_connections() {
     for age_ms in [16_000, 46_000] {
-        assert_striping(Timing::from_epoch_ms(30_000), age_ms, RateLimit::Shared).await;
+        assert_striping(Timing::from_epoch_ms(30_000), age_ms).await;
     }
 }
 
-/// Known issue: the gateway cannot tell a limit on each connection from one on the whole link.
-///
-/// Trigger: A gateway is far behind, on a link that limits each connection.
-/// Effect: It downloads most of the backlog on one connection.
-#[tokio::test]
-#[should_panic(expected = "one connection carried most blocks")]
-async fn a_backlog_arrives_on_several_connections_if_each_is_limited() {
-    assert_striping(
-        Timing::from_epoch_ms(2000),
-        3_600_000,
-        RateLimit::PerConnection,
-    )
-    .await;
-}
-
-async fn assert_striping(timing: Timing, age_ms: u64, limit: RateLimit) {
-    let (byte_count, chain_size) = follow_large_blocks(timing, age_ms, limit).await;
+async fn assert_striping(timing: Timing, age_ms: u64) {
+    let (byte_count, chain_size) = follow_large_blocks(timing, age_ms).await;
     assert!(
         byte_count < chain_size / 2,
         "one connection carried most blocks: age_ms={age_ms}, byte_count={byte_count}, chain_size={chain_size}"

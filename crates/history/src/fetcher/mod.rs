@@ -222,7 +222,13 @@ impl BlockFetcher {
         if self.is_overloaded {
             self.striping.record_backlog(now, segment.age);
         } else if let SourceId::Node(_) = source {
-            (self.striping).record_segment(now, self.epoch, segment.age, segment.max_block_size);
+            (self.striping).record_segment(
+                now,
+                self.epoch,
+                segment.age,
+                segment.max_block_size,
+                self.height,
+            );
         }
         if is_redundant {
             self.close_stream(source);

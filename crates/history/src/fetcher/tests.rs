@@ -20,6 +20,10 @@ struct Model {
     block_size: usize,
     /// The bytes per millisecond that all streams share.
     link_rate: u64,
+    /// The same for one connection. A striped stream has 4.
+    connection_rate: u64,
+    /// The milliseconds in which a striped stream was open.
+    striped_ms: u64,
     streams: BTreeMap<SourceId, ModelStream>,
     opened_sources: Vec<SourceId>,
     sent_byte_count: u64,
@@ -30,6 +34,7 @@ struct ModelStream {
     next_height: u64,
     open_time_ms: u64,
     bytes: StreamBytes,
+    is_striped: bool,
 }
 
 impl Model {
@@ -42,6 +47,8 @@ impl Model {
             last_height: u64::MAX,
             block_size: 1000,
             link_rate: 1 << 20,
+            connection_rate: 1 << 20,
+            striped_ms: 0,
             streams: BTreeMap::new(),
             opened_sources: Vec::new(),
             sent_byte_count: 0,
@@ -86,6 +93,7 @@ impl Model {
                 self.advance_stream(source, self.link_rate / download_count.max(1) as u64);
                 self.execute_commands();
             }
+            self.striped_ms += u64::from(self.streams.values().any(|stream| stream.is_striped));
             self.now_ms += 1;
         }
         self.max_age_ms
@@ -98,7 +106,7 @@ impl Model {
                 FetchCommand::Open {
                     source,
                     start_height,
-                    ..
+                    is_striped,
                 } => {
                     assert_eq!(start_height, self.height + 1);
                     self.opened_sources.push(source);
@@ -106,6 +114,7 @@ impl Model {
                         next_height: start_height,
                         open_time_ms: self.now_ms,
                         bytes: StreamBytes::default(),
+                        is_striped,
                     };
                     self.streams.insert(source, stream);
                 }
@@ -129,6 +138,8 @@ impl Model {
             }
             return;
         }
+        let connection_count = if stream.is_striped { 4 } else { 1 };
+        let byte_count = byte_count.min(self.connection_rate * connection_count);
         let byte_count = byte_count.min(self.block_size as u64 - stream.bytes.pending_count);
         self.sent_byte_count += byte_count;
         stream.bytes.total_count += byte_count;
@@ -232,6 +243,28 @@ fn a_slow_link_carries_a_large_block_little_more_than_once() {
     }
     let ratio = model.sent_byte_count as f64 / model.block_size as f64;
     assert!(ratio < 1.1, "ratio={ratio}");
+}
+
+/// The chain has 1,000 bytes in each millisecond, and the fetcher starts 20 epochs behind.
+fn follow_backlog(link_rate: u64, connection_rate: u64) -> Model {
+    let mut model = Model::new("...........", 0);
+    (model.now_ms, model.block_size) = (20_000, 100_000);
+    (model.link_rate, model.connection_rate) = (link_rate, connection_rate);
+    model.kinds[10] = b'x';
+    model.run_for(40_000);
+    model
+}
+
+#[test]
+fn a_backlog_arrives_on_several_connections_if_each_is_limited() {
+    let max_age_ms = follow_backlog(1 << 20, 500).run_for(5000);
+    assert!(max_age_ms < 500, "max_age_ms={max_age_ms}");
+}
+
+#[test]
+fn a_backlog_on_a_limited_link_is_striped_only_for_short_trials() {
+    let striped_ms = follow_backlog(1200, 1 << 20).striped_ms;
+    assert!((1..8000).contains(&striped_ms), "striped_ms={striped_ms}");
 }
 
 #[test]
