@@ -40,12 +40,14 @@ use crate::{
     payroll,
     plan::{self, Holdings},
     state::has_undecided_head,
-    sync::Synchronizer,
+    sync::{MAX_FALLBACK_SCAN_BYTE_COUNT, Synchronizer},
     wait::{PollEnd, WaitOrigins, Waiter},
 };
 
 /// A wallet that keeps polling has little to scan, so it starts that beside a sync that takes longer.
 const SCAN_DELAY_EPOCH_COUNT: u32 = 2;
+/// The operators can return during a long scan, so the sync is repeated beside it at this interval.
+const SYNC_RETRY_EPOCH_COUNT: u32 = 30;
 
 /// Rule FENCE-5: these fences only show whether a stream of records is current, so they are rare.
 pub(crate) const FENCE_INTERVAL_EPOCH_COUNT: u32 = 3;
@@ -159,13 +161,50 @@ impl LightBackend {
         Ok(())
     }
 
+    /// Syncs. If that fails, it scans up to `max_byte_count` of the ledger through one gateway.
+    async fn sync_or_scan(&self, max_byte_count: u64) -> Result<SyncState> {
+        let (context, called_at) = (self.context(), self.monotonic_time());
+        let question = context.begin_question();
+        let early_scan = async {
+            if !self.is_polling.load(Ordering::Relaxed) {
+                return Ok(false);
+            }
+            let delay = context.get_epoch_duration(SCAN_DELAY_EPOCH_COUNT);
+            context.clock.sleep(delay).await;
+            (self.scan_since(called_at, MAX_FALLBACK_SCAN_BYTE_COUNT)).await
+        };
+        let result = match select(self.sync(), pin!(early_scan)).await {
+            Either::Left((result, _)) => result,
+            Either::Right((Ok(true), _)) => context.read_sync_state_for(question).await,
+            Either::Right((_, sync)) => sync.await,
+        };
+        if !(result.as_ref()).is_err_and(|error| error.is_gateway_failure()) {
+            return result;
+        }
+        let repeat_sync = async {
+            loop {
+                let delay = context.get_epoch_duration(SYNC_RETRY_EPOCH_COUNT);
+                context.clock.sleep(delay).await;
+                if let Ok(state) = self.sync().await {
+                    return state;
+                }
+            }
+        };
+        let scan = self.scan_since(called_at, max_byte_count);
+        match select(pin!(scan), pin!(repeat_sync)).await {
+            Either::Left((Ok(true), _)) => context.read_sync_state_for(question).await,
+            Either::Left((scan_result, _)) => scan_result.and(result),
+            Either::Right((state, _)) => Ok(state),
+        }
+    }
+
     /// Scans the ledger since the last sync, unless a scan has started after `min_start`. Tells whether
     /// that scan is complete.
-    async fn scan_since(&self, min_start: Duration) -> Result<bool> {
+    async fn scan_since(&self, min_start: Duration, max_byte_count: u64) -> Result<bool> {
         let mut last_scan_start = self.last_scan_start.lock().await;
         if last_scan_start.is_none_or(|start| start <= min_start) {
             let start = self.monotonic_time();
-            let scan = self.scan_synchronizer.scan_since_last_sync();
+            let scan = self.scan_synchronizer.scan_since_last_sync(max_byte_count);
             if !self.context().sync_with_fence(scan).await? {
                 return Ok(false);
             }
@@ -313,31 +352,11 @@ impl Backend for LightBackend {
     }
 
     fn sync_before_spend(&self) -> BoxFuture<'_, Result<SyncState>> {
-        Box::pin(async {
-            let (context, called_at) = (self.context(), self.monotonic_time());
-            let question = context.begin_question();
-            let early_scan = async {
-                if !self.is_polling.load(Ordering::Relaxed) {
-                    return Ok(false);
-                }
-                let delay = context.get_epoch_duration(SCAN_DELAY_EPOCH_COUNT);
-                context.clock.sleep(delay).await;
-                self.scan_since(called_at).await
-            };
-            let result = match select(self.sync(), pin!(early_scan)).await {
-                Either::Left((result, _)) => result,
-                Either::Right((Ok(true), _)) => context.read_sync_state_for(question).await,
-                Either::Right((_, sync)) => sync.await,
-            };
-            if result
-                .as_ref()
-                .is_err_and(|error| error.is_gateway_failure())
-                && self.scan_since(called_at).await?
-            {
-                return context.read_sync_state_for(question).await;
-            }
-            result
-        })
+        Box::pin(self.sync_or_scan(MAX_FALLBACK_SCAN_BYTE_COUNT))
+    }
+
+    fn sync_before_payroll(&self) -> BoxFuture<'_, Result<SyncState>> {
+        Box::pin(self.sync_or_scan(u64::MAX))
     }
 
     fn sync_before_request(&self) -> BoxFuture<'_, Result<SyncState>> {

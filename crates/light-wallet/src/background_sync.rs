@@ -9,7 +9,11 @@ use shardnote_wallet_core::{
     store::Store,
 };
 
-use crate::{head_probe::HeadState, state::has_undecided_head, sync::Synchronizer};
+use crate::{
+    head_probe::HeadState,
+    state::has_undecided_head,
+    sync::{MAX_FALLBACK_SCAN_BYTE_COUNT, Synchronizer},
+};
 
 /// It advances only during its own methods.
 #[derive(Default)]
@@ -42,7 +46,10 @@ async fn sync_or_scan(synchronizer: &Synchronizer) -> Result<()> {
         on_progress: synchronizer.on_progress.clone(),
     };
     match sync_unless_pending(synchronizer).await {
-        Err(error) if error.is_gateway_failure() => match scanner.scan_since_last_sync().await? {
+        Err(error) if error.is_gateway_failure() => match scanner
+            .scan_since_last_sync(MAX_FALLBACK_SCAN_BYTE_COUNT)
+            .await?
+        {
             true => Ok(()),
             false => Err(error),
         },

@@ -27,8 +27,8 @@ use crate::{
 };
 
 const MAX_RESTART_COUNT: usize = 2;
-/// A device that reads by queries scans at most this much of the ledger instead.
-const MAX_FALLBACK_SCAN_BYTE_COUNT: u64 = 128 << 20;
+/// A device that reads by queries can be a phone, so except for a payroll it scans at most this much instead.
+pub(crate) const MAX_FALLBACK_SCAN_BYTE_COUNT: u64 = 128 << 20;
 
 /// Runs the syncs of one wallet. Any number may run at once.
 #[derive(Clone)]
@@ -80,8 +80,8 @@ impl Synchronizer {
     }
 
     /// Runs a complete sync through one gateway, without a query. Returns false if the device always
-    /// scans, or if the scan exceeds [`MAX_FALLBACK_SCAN_BYTE_COUNT`].
-    pub async fn scan_since_last_sync(&self) -> Result<bool> {
+    /// scans, or if the scan exceeds `max_byte_count`.
+    pub async fn scan_since_last_sync(&self, max_byte_count: u64) -> Result<bool> {
         let (ReadPosition::Tables(_), read_block @ SyncedBlock { height: 1.., .. }) =
             self.pool.context.read_store(read_stored_position).await?
         else {
@@ -100,8 +100,7 @@ impl Synchronizer {
             return Ok(false);
         };
         let start = ScanStart::Epoch(summary.minted_epoch + 1);
-        self.scan_ledger(start, read_block, MAX_FALLBACK_SCAN_BYTE_COUNT)
-            .await
+        self.scan_ledger(start, read_block, max_byte_count).await
     }
 
     async fn read_to_checkpoint(&self) -> Result<()> {

@@ -50,6 +50,11 @@ pub trait Backend: MaybeSendSync {
         self.sync()
     }
 
+    /// Like [`Self::sync_before_spend`], but with only one gateway it downloads whatever that takes.
+    fn sync_before_payroll(&self) -> BoxFuture<'_, Result<SyncState>> {
+        self.sync_before_spend()
+    }
+
     /// Like [`Self::sync_before_spend`], for a request whose id another copy may have used.
     fn sync_before_request(&self) -> BoxFuture<'_, Result<SyncState>> {
         self.sync_before_spend()

@@ -135,12 +135,7 @@ async fn payroll_needs_one_gateway_a_day_after_the_last_sync() {
     assert_eq!(due_count.unwrap(), 1);
 }
 
-/// Known issue: the scan through one gateway ends after 128 MiB.
-///
-/// Trigger: Fewer than 4 operators serve tables, and the ledger has grown by 128 MiB since the last sync.
-/// Effect: A light wallet's payroll, sweep and requests with a chosen id fail.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "GatewaysFailed")]
 async fn payroll_needs_one_gateway_after_much_traffic() {
     let world = World::start().await;
     let phone = world.create_funded_wallet(100).await;
@@ -148,6 +143,25 @@ async fn payroll_needs_one_gateway_after_much_traffic() {
     world.set_fault(0, Some(Fault::LargeReplies));
     let due_count = run_payroll_through_one_gateway(&phone, "May", 50).await;
     assert_eq!(due_count.unwrap(), 1);
+}
+
+/// Each segment of the scan takes 4 epochs.
+#[tokio::test(start_paused = true)]
+async fn long_scan_of_a_payroll_ends_when_the_operators_return() {
+    let world = World::start().await;
+    let phone = world.create_funded_wallet(100).await;
+    world.wait_for_epochs(400).await;
+    world.set_fault(0, Some(Fault::SlowSegments));
+    let restore_operators = async {
+        world.wait_for_epochs(20).await;
+        (1..OPERATOR_COUNT).for_each(|index| world.set_fault(index, None));
+    };
+    let payroll = tokio::time::timeout(
+        60 * EPOCH,
+        run_payroll_through_one_gateway(&phone, "May", 50),
+    );
+    let (due_count, ()) = tokio::join!(payroll, restore_operators);
+    assert_eq!(due_count.unwrap().unwrap(), 1);
 }
 
 /// Rule LOCK-6.

@@ -27,7 +27,7 @@ use crate::{
         plan_payment_output,
     },
     revision::{PlanDigest, RevisionKind, compute_wage_digest},
-    spend::{Payer, PaymentOptions, Quote, finish_pending_transactions},
+    spend::{Payer, PaymentOptions, Quote, finish_pending_after_sync},
     storage::Lease,
     store::{
         Employee, FileDigests, PayrollVersion, Store, check_unexpired, format_payroll_id,
@@ -141,7 +141,8 @@ pub(crate) async fn plan_payroll(
         payer.lock_payroll()?,
         Deadline::start(payer, options, Duration::ZERO),
     );
-    let sync = (deadline.run(finish_pending_transactions(payer, options))).await?;
+    let sync = finish_pending_after_sync(payer, payer.backend.sync_before_payroll(), options);
+    let sync = deadline.run(sync).await?;
     let fee = payer.context.genesis().fee;
     let insufficient_funds = move || WalletError::InsufficientPrivateFunds { fee };
     let total = wages

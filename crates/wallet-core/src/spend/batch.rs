@@ -103,10 +103,17 @@ pub(crate) async fn finish_pending_transactions(
     payer: &Payer,
     options: &PaymentOptions,
 ) -> Result<SyncState> {
+    finish_pending_after_sync(payer, payer.backend.sync_before_spend(), options).await
+}
+
+/// Like [`finish_pending_transactions`], with `sync` of the backend.
+pub(crate) async fn finish_pending_after_sync(
+    payer: &Payer,
+    sync: impl Future<Output = Result<SyncState>>,
+    options: &PaymentOptions,
+) -> Result<SyncState> {
     let context = &payer.context;
-    let state = payer
-        .await_backend(payer.backend.sync_before_spend(), options)
-        .await?;
+    let state = payer.await_backend(sync, options).await?;
     let list_pending_ids = || context.read_store(|store| store.list_pending_transaction_ids());
     let (started_at, timeout) = (context.clock.monotonic_time(), options.get_timeout(context));
     let mut remaining_ids = list_pending_ids().await?;

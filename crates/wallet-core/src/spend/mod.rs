@@ -18,7 +18,7 @@ use std::{sync::Arc, time::Duration};
 use shardnote_protocol::keys::SpendingKey;
 
 pub(crate) use self::{
-    batch::{finish_pending_transactions, run_batch, wait_for_sweeps},
+    batch::{finish_pending_after_sync, finish_pending_transactions, run_batch, wait_for_sweeps},
     clear::verify_transfers,
     confirm::{look_up_declined_payment, prove_until_confirmed, review_transfer},
     pay::{ActiveIds, add_payment_state, pay, read_single_state},
