@@ -19,7 +19,7 @@ use tokio::time::sleep;
 use crate::GatewayError;
 use crate::feed::{FeedUpdate, UpdateHeader};
 use crate::ledger::Ledger;
-use crate::monitoring::Monitor;
+use crate::monitoring::{Monitor, get_age_ms};
 use crate::upstream::{Upstream, UpstreamPool};
 
 const SUBSCRIBE_METHOD: &str = "/shardnote.v1.Ingest/Subscribe";
@@ -124,21 +124,35 @@ impl Subscriber {
                 .is_some_and(|header| header.abandons_view(view))
     }
 
-    fn is_news(&self, &UpdateHeader { chain, view, .. }: &UpdateHeader) -> bool {
-        self.ledger.is_followed(chain)
-            && (self.ledger.get_state(chain).header.as_ref())
-                .is_none_or(|header| view > header.context.view)
+    /// Rule RESTART-4: the branch of a second restore can have a lower view, but has a later timestamp.
+    fn is_news(&self, update: &UpdateHeader) -> bool {
+        self.ledger.is_followed(update.chain)
+            && (self.ledger.get_state(update.chain).header.as_ref()).is_none_or(|header| {
+                update.view > header.context.view
+                    || update.timestamp_ms > header.context.timestamp_ms
+            })
     }
 
     fn apply_update(&self, update: &FeedUpdate) -> Result<(), GatewayError> {
         let chain = update.chain;
-        // Rule RESTART-2.
         if let Some(header) = &self.ledger.get_state(chain).header
-            && (update.state.header.as_ref())
-                .is_some_and(|newest| newest.abandons_view(header.context.view))
+            && let Some(newest) = &update.state.header
         {
-            let height = header.height;
-            return Err(GatewayError::AbandonedBranch { chain, height });
+            // Rules RESTART-2 and RESTART-4. The age of the Unix epoch is the current time.
+            let now_ms = get_age_ms(0);
+            if newest.context.view > header.context.view
+                && newest.abandons_view(header.context.view)
+                || newest.replaces_branch(header, false, now_ms)
+            {
+                let height = header.height;
+                return Err(GatewayError::AbandonedBranch { chain, height });
+            }
+            // It comes from a copy that is still on a replaced branch.
+            if newest.context.view <= header.context.view
+                || header.replaces_branch(newest, false, now_ms)
+            {
+                return Ok(());
+            }
         }
         self.monitor.record_blocks(chain, &update.contents.records);
         if self.ledger.apply_update(update) {
