@@ -34,6 +34,8 @@ const MIN_BATCH_INTERVAL: Duration = Duration::from_millis(50);
 /// The least time between two batches of any shards. A batch costs 2 to 3 core-ms, so this bounds
 /// what syncs take from the followers, for which every payment waits.
 const MIN_PROCESS_INTERVAL: Duration = Duration::from_millis(4);
+/// The same while most chains are late, so that the followers get the cores.
+const OVERLOADED_PROCESS_INTERVAL: Duration = Duration::from_millis(12);
 /// The limit of the batches in progress, and of the unanswered calls to each node.
 const MAX_OPEN_BATCH_COUNT: usize = 16;
 const TIMEOUT_EPOCH_COUNT: u32 = 5;
@@ -55,14 +57,21 @@ struct QueuedNonce {
 
 /// The earliest time of the process's next batch. The shards take turns.
 #[derive(Clone, Default)]
-pub struct BatchPacer(Arc<Mutex<Option<Instant>>>);
+pub struct BatchPacer(Arc<Mutex<Option<Instant>>>, Arc<ChainLateness>);
 
 impl BatchPacer {
+    pub fn new(lateness: Arc<ChainLateness>) -> Self {
+        Self(Arc::default(), lateness)
+    }
+
     async fn wait_for_turn(&self) {
         let turn_time = {
             let (mut next_time, now) = (self.0.lock().expect("no update panics"), Instant::now());
             let turn_time = next_time.map_or(now, |time| time.max(now));
-            *next_time = Some(turn_time + MIN_PROCESS_INTERVAL);
+            *next_time = Some(match self.1.is_process_overloaded() {
+                true => turn_time + OVERLOADED_PROCESS_INTERVAL,
+                false => turn_time + MIN_PROCESS_INTERVAL,
+            });
             turn_time
         };
         sleep_until(turn_time).await;
@@ -331,14 +340,21 @@ mod tests {
     use tokio::time::sleep;
 
     use super::*;
+    use crate::follower::LatenessFlag;
 
-    /// Each shard has a new nonce every 10 ms.
+    /// Each shard has a new nonce every 10 ms. While the chains are late, the shards get a third of the batches.
     #[tokio::test(start_paused = true)]
     async fn busy_shards_share_250_batches_per_second_equally() {
-        for (shard_count, expected_batch_counts, max_wait_ms) in
-            [(1, 199..=201, 50), (8, 199..=201, 50), (64, 39..=41, 256)]
-        {
-            let pacer = BatchPacer::default();
+        for (shard_count, is_late, expected_batch_counts, max_wait_ms) in [
+            (1, false, 199..=201, 50),
+            (8, false, 199..=201, 50),
+            (64, false, 39..=41, 256),
+            (64, true, 13..=15, 768),
+        ] {
+            let lateness = Arc::<ChainLateness>::default();
+            let mut flags = [(); 8].map(|()| LatenessFlag::new(lateness.clone()));
+            flags.iter_mut().for_each(|flag| flag.set_late(is_late));
+            let pacer = BatchPacer::new(lateness);
             let run_shard = async |_| {
                 let (sender, receiver) = mpsc::channel(MAX_NONCE_COUNT);
                 let send_nonces = async move {

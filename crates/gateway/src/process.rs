@@ -337,7 +337,7 @@ impl Assembly {
         lateness: Arc<ChainLateness>,
     ) -> FenceBatchers {
         let (committees, ledger) = (self.committees.clone(), self.ledger.clone());
-        let (payments, pacer) = (self.payments.clone(), BatchPacer::default());
+        let (payments, pacer) = (self.payments.clone(), BatchPacer::new(lateness.clone()));
         self.start_batchers(move |shard| {
             FenceBatcher::new(
                 shard,

@@ -57,6 +57,8 @@ pub enum Source {
 pub struct Ledger {
     pub genesis: Arc<Genesis>,
     pub configurations: StartedConfigurations,
+    /// The other operators have had newer seals for so long that a payer should ask one of them.
+    pub is_behind: watch::Sender<bool>,
     states: ChainMap<watch::Sender<Arc<ChainState>>>,
     window: RwLock<BlockWindow>,
     old_blocks: Cache<(ChainId, u64), Arc<FeedBlock>>,
@@ -71,6 +73,7 @@ impl Ledger {
     pub fn new(genesis: Arc<Genesis>, chains: &[ChainId], source: Source) -> Self {
         let ledger = Self {
             configurations: StartedConfigurations::default(),
+            is_behind: watch::Sender::new(false),
             states: ChainMap::default(),
             window: RwLock::new(BlockWindow::new(Duration::from_millis(
                 genesis.timing.epoch_ms,

@@ -7,14 +7,14 @@
 //! A refused wallet returns further behind, and a failover counts its waits twice for a moment. So the
 //! limit applies only in an *overload*, which starts once the slots have clearly exceeded it for a while.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use shardnote_pir::messages::PEER_COUNT;
 use tokio::runtime::{Handle, RuntimeMetrics};
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, oneshot};
 use tokio::time::Instant;
 
 /// The utilization at the limit.
@@ -102,6 +102,8 @@ pub struct LoadMeter {
     busy_time: Duration,
     slot_seconds: f64,
     has_backlog: bool,
+    /// That of the last period.
+    utilization: f64,
     estimates: VecDeque<usize>,
 }
 
@@ -118,6 +120,7 @@ impl LoadMeter {
             busy_time: Duration::ZERO,
             slot_seconds: 0.0,
             has_backlog: false,
+            utilization: 0.0,
             estimates: VecDeque::from([estimate_capacity(0.0, 0.0)]),
         }
     }
@@ -136,14 +139,25 @@ impl LoadMeter {
             return;
         }
         let duration = std::mem::take(&mut self.duration);
-        let utilization = std::mem::take(&mut self.busy_time).div_duration_f64(duration);
+        self.utilization = std::mem::take(&mut self.busy_time).div_duration_f64(duration);
         let slot_count = std::mem::take(&mut self.slot_seconds) / duration.as_secs_f64();
         let period_count = match std::mem::take(&mut self.has_backlog) {
             true => BACKLOG_PERIOD_COUNT,
             false => PERIOD_COUNT,
         };
         (self.estimates).truncate(period_count - 1);
-        (self.estimates).push_front(estimate_capacity(slot_count, utilization));
+        (self.estimates).push_front(estimate_capacity(slot_count, self.utilization));
+    }
+
+    /// Tells whether the process itself can be the cause of late tables.
+    pub fn is_saturated(&self) -> bool {
+        self.utilization >= MAX_UTILIZATION
+    }
+
+    /// Replaces all estimates, because `slot_count` slots are measured to keep the process fully busy.
+    pub fn set_capacity(&mut self, slot_count: usize) {
+        self.estimates = VecDeque::from([estimate_capacity(slot_count as f64, 1.0)]);
+        (self.duration, self.busy_time, self.slot_seconds) = Default::default();
     }
 
     pub fn slot_limit(&self) -> usize {
@@ -160,6 +174,14 @@ pub struct SlotLoad {
     /// The updates until the overload ends, or 0 without one.
     overload_update_count: AtomicUsize,
     history: Mutex<UpdateHistory>,
+    streams: Mutex<CountedStreams>,
+}
+
+#[derive(Default)]
+struct CountedStreams {
+    /// The slots of each stream by its sequence number, with a sender whose drop ends it.
+    entries: BTreeMap<u64, (usize, oneshot::Sender<()>)>,
+    next_sequence: u64,
 }
 
 #[derive(Default)]
@@ -171,21 +193,17 @@ struct UpdateHistory {
     excess_count: usize,
 }
 
-/// Slots that count in a [`SlotLoad`] until they are dropped.
+/// Slots that count in a [`SlotLoad`] until they are dropped or shed.
 pub struct CountedSlots {
     load: Arc<SlotLoad>,
-    slot_count: usize,
-}
-
-impl CountedSlots {
-    pub fn slot_count(&self) -> usize {
-        self.slot_count
-    }
+    sequence: u64,
 }
 
 impl Drop for CountedSlots {
     fn drop(&mut self) {
-        (self.load.slot_count).fetch_sub(self.slot_count, Ordering::Relaxed);
+        if let Some((slot_count, _)) = self.load.lock_streams().entries.remove(&self.sequence) {
+            (self.load.slot_count).fetch_sub(slot_count, Ordering::Relaxed);
+        }
     }
 }
 
@@ -197,6 +215,7 @@ impl SlotLoad {
             starts: Semaphore::new(0),
             overload_update_count: AtomicUsize::new(0),
             history: Mutex::default(),
+            streams: Mutex::default(),
         });
         load.update_limit(slot_limit);
         load
@@ -206,11 +225,34 @@ impl SlotLoad {
         self.slot_count.load(Ordering::Relaxed)
     }
 
-    pub fn count_slots(self: &Arc<Self>, slot_count: usize) -> CountedSlots {
+    fn lock_streams(&self) -> MutexGuard<'_, CountedStreams> {
+        self.streams.lock().expect("no holder panics")
+    }
+
+    /// Counts the slots of one stream. The receiver completes once the stream must end.
+    pub fn count_slots(
+        self: &Arc<Self>,
+        slot_count: usize,
+    ) -> (CountedSlots, oneshot::Receiver<()>) {
+        let (mut streams, (sender, receiver)) = (self.lock_streams(), oneshot::channel());
+        let (load, sequence) = (self.clone(), streams.next_sequence);
+        streams.next_sequence += 1;
+        streams.entries.insert(sequence, (slot_count, sender));
         self.slot_count.fetch_add(slot_count, Ordering::Relaxed);
-        CountedSlots {
-            load: self.clone(),
-            slot_count,
+        (CountedSlots { load, sequence }, receiver)
+    }
+
+    /// Ends streams until at most `slot_limit` slots remain, which starts an overload. It ends the newest,
+    /// so all operators end the streams of the same wallets.
+    pub fn shed_streams(&self, slot_limit: usize) {
+        let mut streams = self.lock_streams();
+        self.slot_limit.store(slot_limit, Ordering::Relaxed);
+        while self.slot_count() > slot_limit
+            && let Some((_, (slot_count, _))) = streams.entries.pop_last()
+        {
+            self.slot_count.fetch_sub(slot_count, Ordering::Relaxed);
+            self.starts.forget_permits(usize::MAX);
+            self.record_refusal();
         }
     }
 

@@ -10,6 +10,7 @@ mod measurement;
 mod passes;
 mod peers;
 mod schedule;
+mod shedding;
 mod tail;
 
 use std::convert::Infallible;
@@ -186,6 +187,7 @@ impl RecordService {
         let service = Self::new(network, operator_key, client_options, workers, tasks);
         tasks.spawn(feed::follow_seals(ledger.clone(), service.state.clone()));
         let (ledger, state) = (ledger.clone(), service.state.clone());
+        tasks.spawn((service.peers.clone()).report_feed_lag(ledger.clone(), state.clone()));
         tasks.spawn(backfill::rebuild_tables(ledger.clone(), state.clone()));
         tasks.spawn(backfill::read_batches(ledger.clone(), state.clone()));
         chains.add_following_part(move |chain| match chain {

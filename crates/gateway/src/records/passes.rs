@@ -16,7 +16,9 @@ use tokio::time::{Instant, MissedTickBehavior, interval, timeout};
 
 use super::load::{BusyClock, LoadMeter, SlotLoad};
 use super::schedule::{Cursor, PassId, PassSchedule, StreamClass};
+use super::shedding::{AnsweredTable, SpeedMeter};
 use super::{RecordState, Task};
+use crate::monitoring::WorkloadMetrics;
 use crate::tables::convert_error;
 
 /// A stream of answers has at least this many messages in each epoch.
@@ -39,6 +41,7 @@ pub struct PassQueue {
     new_cursors: mpsc::UnboundedSender<StreamCursor>,
     progress: watch::Receiver<GatewayProgress>,
     pub load: Arc<SlotLoad>,
+    metrics: Arc<WorkloadMetrics>,
 }
 
 struct StreamCursor {
@@ -75,6 +78,7 @@ impl PassQueue {
         let ((new_cursors, receiver), epoch) = (mpsc::unbounded_channel(), records.epoch);
         let (sender, progress) = watch::channel(GatewayProgress::default());
         let load = SlotLoad::new(LoadMeter::new(epoch).slot_limit());
+        let metrics = records.metrics.clone();
         tasks.spawn(dispatch_passes(
             records,
             scheduler.clone(),
@@ -87,6 +91,7 @@ impl PassQueue {
             new_cursors,
             progress,
             load,
+            metrics,
         }
     }
 
@@ -107,20 +112,22 @@ impl PassQueue {
     }
 
     /// Returns the answers of `shares` from each table, with heartbeats. The stream ends after
-    /// [`MAX_STREAM_EPOCH_COUNT`] epochs, and has only heartbeats after an error.
+    /// [`MAX_STREAM_EPOCH_COUNT`] epochs, or with an error when it is shed. After another error it has only heartbeats.
     pub fn stream_answers(&self, shares: CohortShares) -> AnswerStream {
         let (new_cursors, epoch, shares) = (self.new_cursors.clone(), self.epoch, Arc::new(shares));
         let ((sender, mut receiver), first_position) = (
             mpsc::channel(MAX_UNREAD_ANSWER_COUNT),
             shares.first_position(),
         );
-        let slots = self.load.count_slots(shares.total_slot_count());
+        let slot_count = shares.total_slot_count();
+        let (slots, shed_signal) = self.load.count_slots(slot_count);
         // The send fails only while the gateway is stopping.
         let add_cursor = move |position| {
+            let _ = &slots;
             drop(new_cursors.send(StreamCursor {
                 position,
                 created_at: Instant::now(),
-                slot_count: slots.slot_count(),
+                slot_count,
                 shares: Arc::downgrade(&shares),
                 answers: sender.clone(),
             }))
@@ -134,10 +141,24 @@ impl PassQueue {
             }
             Ok(Some(answer))
         });
-        let deadline = Instant::now() + epoch * MAX_STREAM_EPOCH_COUNT;
-        let messages = stream::unfold(answers, move |mut answers| async move {
-            let message = timeout(epoch / HEARTBEATS_PER_EPOCH, answers.next()).await;
-            (Instant::now() < deadline).then_some((message.unwrap_or(Some(Ok(None)))?, answers))
+        let (deadline, metrics) = (
+            Instant::now() + epoch * MAX_STREAM_EPOCH_COUNT,
+            self.metrics.clone(),
+        );
+        let state = Some((answers, shed_signal, metrics));
+        let messages = stream::unfold(state, move |state| async move {
+            let (mut answers, mut shed_signal, metrics) = state?;
+            let message = tokio::select! {
+                biased;
+                _ = &mut shed_signal => {
+                    metrics.record_refusals.count_event("shed");
+                    let detail = "the gateway has more streams of records than its cores can serve".into();
+                    return Some((Err(ApiError::Overloaded { detail }), None));
+                }
+                message = timeout(epoch / HEARTBEATS_PER_EPOCH, answers.next()) => message,
+            };
+            let message = message.unwrap_or(Some(Ok(None)))?;
+            (Instant::now() < deadline).then_some((message, Some((answers, shed_signal, metrics))))
         });
         // The first heartbeat shows the entry gateway that the stream has started.
         stream::iter([Ok(None)]).chain(messages).boxed()
@@ -155,7 +176,7 @@ async fn dispatch_passes(
     let (mut schedule, mut passes) = (PassSchedule::default(), JoinSet::new());
     let (mut table_ends, mut meter) =
         (records.table_end.subscribe(), LoadMeter::new(records.epoch));
-    let mut busy_clock = BusyClock::new();
+    let (mut busy_clock, mut speed_meter) = (BusyClock::new(), SpeedMeter::new(records.epoch));
     let [mut sweep_timer, mut sample_timer] =
         [records.epoch / SWEEPS_PER_EPOCH, LOAD_SAMPLE_INTERVAL].map(|period| {
             let mut timer = interval(period);
@@ -210,6 +231,15 @@ async fn dispatch_passes(
         let answered_position = schedule.get_answered_position(table_end);
         if answered_position < records.backlog_end.load(Ordering::Relaxed).min(table_end) {
             meter.record_backlog();
+            speed_meter.reset();
+        } else if !meter.is_saturated() {
+            speed_meter.reset();
+        } else if answered_position > progress.borrow().answered_position
+            && let Some(table) = describe_table(&records, &ledger, answered_position - 1, &load)
+            && let Some(capacity) = speed_meter.record_table(table)
+        {
+            meter.set_capacity(capacity);
+            load.shed_streams(meter.slot_limit());
         }
         // Every wait is delayed while a live pass remains, however few cores it uses.
         busy_clock.set_pass_share(match answered_position < table_end {
@@ -222,6 +252,23 @@ async fn dispatch_passes(
         };
         progress.send_if_modified(|old| std::mem::replace(old, report) != report);
     }
+}
+
+/// Describes the table with the leaf at `position`, which the live streams have just passed.
+fn describe_table(
+    records: &RecordState,
+    ledger: &RecentLedger,
+    position: u64,
+    load: &SlotLoad,
+) -> Option<AnsweredTable> {
+    let (table, time) = (ledger.find_table(position).ok()??, records.measure_age());
+    let feed_delay = Duration::from_millis(records.feed_delay_ms.load(Ordering::Relaxed));
+    Some(AnsweredTable {
+        time,
+        seal_time: Duration::from_millis(table.seal_timestamp_ms()),
+        delay: feed_delay + time.saturating_sub(ledger.find_build_time(position)?),
+        slot_count: load.slot_count(),
+    })
 }
 
 /// Returns the end of the table with the leaf at `position`, or `None` if it is not built yet. The
@@ -284,8 +331,7 @@ mod tests {
     use crate::process::WorkerContext;
     use crate::records::RecordService;
 
-    #[tokio::test]
-    async fn pass_runs_while_other_tasks_hold_every_permit_for_waits() {
+    fn start_service() -> (RecordService, WorkerContext, JoinSet<Task>) {
         let network = Network {
             format_version: NETWORK_FILE_VERSION,
             gateways: Vec::new(),
@@ -297,6 +343,43 @@ mod tests {
         let (key, workers) = (OperatorKey::from_seed(&[1; 32]), WorkerContext::default());
         let (options, mut tasks) = (Default::default(), JoinSet::new());
         let service = RecordService::new(&network, &key, &options, &workers, &mut tasks);
+        (service, workers, tasks)
+    }
+
+    fn open_stream(service: &RecordService) -> AnswerStream {
+        let sealed_key = SealedKey {
+            operator_key: service.identity.public_key(),
+            encapsulated_key: [9; 32],
+        };
+        let request = CohortRequest {
+            slot_count: 1,
+            queries: vec![(0, sealed_key)],
+        };
+        (service.passes).stream_answers(service.identity.open_cohort(&request).unwrap())
+    }
+
+    #[tokio::test]
+    async fn shedding_ends_only_the_newest_streams_and_refuses_their_return() {
+        let (service, _, _tasks) = start_service();
+        let mut streams = [(); 3].map(|()| open_stream(&service).skip(1));
+        let load = &service.passes.load;
+        load.shed_streams(2);
+        assert!(load.is_full() && load.slot_count() == 2);
+        let messages = streams
+            .each_mut()
+            .map(|stream| stream.next().now_or_never());
+        assert!(matches!(
+            messages,
+            [None, None, Some(Some(Err(ApiError::Overloaded { .. })))]
+        ));
+        assert!(matches!(streams[2].next().now_or_never(), Some(None)));
+        drop(streams);
+        assert_eq!(load.slot_count(), 0);
+    }
+
+    #[tokio::test]
+    async fn pass_runs_while_other_tasks_hold_every_permit_for_waits() {
+        let (service, workers, _tasks) = start_service();
         let mut permits = Vec::new();
         while let Some(permit) = (workers.scheduler.acquire_permit(Priority::Wait)).now_or_never() {
             permits.push(permit);
@@ -312,17 +395,8 @@ mod tests {
         });
         let seal = TableBuilder::new(1000).append_seal(&seal.header, &[], batches);
         service.state.append_seal(seal.unwrap(), None);
-        let sealed_key = SealedKey {
-            operator_key: key.encryption_key().0,
-            encapsulated_key: [9; 32],
-        };
-        let request = CohortRequest {
-            slot_count: 1,
-            queries: vec![(0, sealed_key)],
-        };
-        let shares = service.identity.open_cohort(&request).unwrap();
-        let mut answers = (service.passes.stream_answers(shares))
-            .filter_map(|message| std::future::ready(message.unwrap()));
+        let mut answers =
+            open_stream(&service).filter_map(|message| std::future::ready(message.unwrap()));
         let answer = answers.next().await;
         assert_eq!(answer.map(|answer| answer.end_position()), Some(1));
     }

@@ -22,6 +22,7 @@ use tokio::time::{Instant, sleep, timeout};
 use super::passes::{AnswerStream, PassQueue};
 use super::{RecordState, Task};
 use crate::committee::OperatorGateways;
+use crate::ledger::Ledger;
 use crate::monitoring::WorkloadMetrics;
 
 const STREAM_COHORT_ANSWERS_METHOD: &str = "/shardnote.v1.Records/StreamCohortAnswers";
@@ -30,6 +31,8 @@ const CHECKS_PER_EPOCH: u32 = 20;
 const RECONNECTS_PER_EPOCH: u32 = 4;
 /// The cohorts leave a late gateway within this percentage of an epoch, and not all at once.
 const MOVE_EPOCH_PERCENTAGE: u32 = 15;
+/// With a greater lag, the next event of a payment could miss its wallet's timeout of 3 epochs.
+const MAX_FEED_LAG_EPOCH_COUNT: u32 = 2;
 
 pub struct CohortPeers {
     /// In the order of [`PeerConditions::operators`], each with the number of its streams so far.
@@ -225,6 +228,22 @@ impl CohortPeers {
                 *old = conditions.into();
                 is_changed
             });
+        }
+    }
+
+    /// Keeps [`Ledger::is_behind`] current. The other operators' tables measure the lag without a clock.
+    pub(super) async fn report_feed_lag(
+        self: Arc<Self>,
+        ledger: Arc<Ledger>,
+        state: Arc<RecordState>,
+    ) -> Task {
+        loop {
+            sleep(self.epoch / CHECKS_PER_EPOCH).await;
+            let table_end = *state.table_end.borrow();
+            let lag = (self.lock_tracker()).measure_group_lag(table_end, self.created_at.elapsed());
+            let is_behind = lag >= self.epoch * MAX_FEED_LAG_EPOCH_COUNT;
+            (ledger.is_behind)
+                .send_if_modified(|old| std::mem::replace(old, is_behind) != is_behind);
         }
     }
 

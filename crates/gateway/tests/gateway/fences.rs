@@ -178,6 +178,24 @@ async fn a_wallet_that_lacks_a_key_change_verifies_the_fence() {
     }
 }
 
+/// Known issue: a fence has exactly 7 votes, and its request does not say which keys the wallet knows.
+///
+/// Trigger: A wallet's network file has a key change that the nodes and the gateway have not applied.
+/// Effect: The wallet refuses each fence with a vote of that seat, and is stale if all gateways send one.
+#[tokio::test]
+#[should_panic(expected = "InvalidSignature { signer_index: 0 }")]
+async fn a_wallet_with_an_abandoned_key_change_verifies_the_fence() {
+    let mut network = MockNetwork::start();
+    network.run_epochs(2);
+    let mut signers = network.ledger.network.clone();
+    signers.replace_key(SHARD_CHAIN, 0, [9; 32]);
+    let (committees, gateway) = (signers.create_tracker(), network.start_gateway().await);
+    for _ in 0..100 {
+        let fence = wait_for_fence(&network, &gateway.client).await;
+        fence.verify(&committees, &REQUEST).unwrap();
+    }
+}
+
 #[tokio::test]
 async fn verification_rejects_each_false_fence() {
     let mut network = MockNetwork::start();

@@ -136,7 +136,9 @@ async fn streams_the_certified_record_of_a_key_and_names_a_failed_peer() {
     ];
     wait_until(async || {
         let counts = join_all(names.map(|name| operators.entry_gateway().get_metric(name))).await;
-        (counts.into_iter().flatten().sum::<f64>() >= 4.0).then_some(())
+        // The stream of operator 3 had started, and those of 5 and 0 had a spare. Operator 4 can be either.
+        let [ended, failed, replaced] = [0, 1, 2].map(|index| counts[index].unwrap_or(0.0));
+        (ended >= 1.0 && replaced >= 2.0 && ended + failed + replaced >= 4.0).then_some(())
     })
     .await;
 }

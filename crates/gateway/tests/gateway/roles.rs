@@ -34,8 +34,14 @@ struct SplitOperator {
 
 impl SplitOperator {
     async fn start() -> Self {
+        Self::start_with_age(0).await
+    }
+
+    /// The genesis is `age_ms` old.
+    async fn start_with_age(age_ms: u64) -> Self {
         let mut network = MockNetwork::start_with(2, 2, |parameters| {
-            parameters.timing = Timing::from_epoch_ms(QUERY_EPOCH_MS)
+            parameters.timing = Timing::from_epoch_ms(QUERY_EPOCH_MS);
+            parameters.timestamp_ms -= age_ms;
         });
         network.run_epochs(20);
         let (mut proxies, mut tasks) = (BTreeMap::new(), JoinSet::new());
@@ -203,6 +209,29 @@ impl SplitOperator {
         assert!(read_all(self.client()).await == read_all(&reference.client).await);
         wait_for_fence(network, self.client()).await;
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn a_serving_process_that_is_behind_the_other_operators_forwards_a_payment_and_refuses_to_follow_it()
+ {
+    let mut split = SplitOperator::start().await;
+    split.operators.start_gateways(1..3).await;
+    split.wait_for_process("serving").await;
+    (split.processes).retain(|name, _| !INGEST_NAMES.contains(name));
+    let (client, network) = (split.client().clone(), &mut split.operators.network);
+    let request = FollowRequest {
+        transaction: network.generate_payments(SHARD, 1).remove(0),
+        old_counts: LeafCounts::default(),
+    };
+    network.run_epochs(4);
+    let events = client.submit_and_follow(&request).await.unwrap();
+    let events = tokio::time::timeout(TIMEOUT, events.collect::<Vec<_>>()).await;
+    let detail = "the gateway is behind the other operators".into();
+    let expected = [
+        Ok(FollowEvent::Submitted(Ok(()))),
+        Err(ApiError::NotFound { detail }),
+    ];
+    assert_eq!(events.unwrap(), expected);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
@@ -518,4 +547,66 @@ async fn a_missing_or_unused_key_of_a_role_is_an_error() {
             expected
         );
     }
+}
+
+/// Rule RESTART-4. Both branches have the same first view, and the later one has fewer blocks.
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn a_second_restore_stops_a_serving_process_on_the_branch_of_the_first() {
+    // No block may be ahead of the clock.
+    let mut split = SplitOperator::start_with_age(40 * QUERY_EPOCH_MS).await;
+    split.processes.clear();
+    let network = &split.operators.network;
+    let (mut base, timestamp_ms) = (network.ledger.clone(), network.genesis.timestamp_ms);
+    let mut branches = Vec::new();
+    for epoch_count in [5, 1] {
+        let mut branch = MockNetwork::start_with(2, 2, |parameters| {
+            (parameters.timing, parameters.timestamp_ms) =
+                (Timing::from_epoch_ms(QUERY_EPOCH_MS), timestamp_ms);
+        });
+        base.advance_epoch(&[]);
+        branch.ledger = base.clone();
+        branch.publish_blocks();
+        let record = branch.ledger.create_record(ChainId::Root, 1).record;
+        branch.ledger.apply_record(&record).unwrap();
+        for _ in 0..epoch_count {
+            branch.ledger.advance_epoch(&[]);
+        }
+        branch.publish_blocks();
+        base.now_ms = branch.ledger.now_ms;
+        let branch = OperatorNetwork::create(branch).await;
+        let ingest = (branch.network)
+            .start_gateway_with(|config| config.key_file = Some(branch.write_key_file(0)));
+        let ingest = ingest.await;
+        branch.network.assert_follows_all(&ingest).await;
+        branches.push((branch, ingest));
+    }
+    let select_branch = |proxy_index: usize, ingest: &RunningGateway| {
+        (split.proxies[INGEST_NAMES[proxy_index]].1).send_replace(Some(ingest.address));
+    };
+    select_branch(0, &branches[0].1);
+    let serving = open_gateway(split.build_config("serving")).await.unwrap();
+    let url = format!("http://{}", serving.get_local_address().unwrap());
+    let (serving, client) = (
+        tokio::spawn(serving.serve()),
+        network.create_client(&url, &Default::default()),
+    );
+    let height = branches[0].0.network.get_height(ChainId::Root);
+    wait_until(async || {
+        (client.get_network_status().await.ok())
+            .filter(|status| status.proof.header.height == height)
+    })
+    .await;
+    select_branch(1, &branches[1].1);
+    let Err(error) = tokio::time::timeout(TIMEOUT, serving)
+        .await
+        .unwrap()
+        .unwrap();
+    let is_expected = matches!(
+        error,
+        GatewayError::AbandonedBranch {
+            chain: ChainId::Root,
+            ..
+        }
+    );
+    assert!(is_expected, "{error}");
 }

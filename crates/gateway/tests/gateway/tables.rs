@@ -84,9 +84,16 @@ async fn serves_pages_after_failed_writes_damage_and_restarts() {
         assert!(fs::read(path).unwrap() == contents);
     }
     assert!(!obsolete_path.exists());
+    // This gateway is running, and has not read the rows of the page since its start.
+    let path = directories[2].join("notes-0.v2");
+    let contents = wait_until(async || fs::read(&path).ok()).await;
+    let mut damaged_contents = contents.clone();
+    damaged_contents[contents.len() / 2] ^= 1;
+    fs::write(&path, damaged_contents).unwrap();
     operators
         .assert_finds_despite_stalls(&[0, 4095, 4096, 4499])
         .await;
+    wait_until(async || (fs::read(&path).ok()? == contents).then_some(())).await;
 }
 
 #[tokio::test]

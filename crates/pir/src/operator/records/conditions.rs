@@ -182,6 +182,11 @@ impl PeerTracker {
         }
     }
 
+    /// Returns for how long the 4 best of the other operators have answered a table after `position`.
+    pub fn measure_group_lag(&self, position: u64, now: Duration) -> Duration {
+        self.group_milestones.measure_lag(position, now)
+    }
+
     fn update_milestones(&mut self, own_position: u64, now: Duration) {
         let positions = self.operators.iter().filter_map(|(_, gateways)| {
             let running = (gateways.iter()).filter(|history| !history.is_down(self.epoch, now));
