@@ -3,7 +3,7 @@
 use shardnote_protocol::chain::ChainId;
 
 use crate::Health;
-use crate::Severity::Warning;
+use crate::Severity::{Critical, Warning};
 
 /// Problems of an archive and of its sources, each of which lists chains.
 const INGEST_CODES: [&str; 6] = [
@@ -28,6 +28,17 @@ pub struct UpstreamObservation {
     pub health: Option<Health>,
     /// The chains that an ingest process has sent.
     pub chains: Vec<ChainId>,
+}
+
+/// A critical problem that the serving process shares, as in an outage of the ledger, is reported as its own.
+fn has_current_tables(sync: &Health, serving: &Health) -> bool {
+    let is_shared = |code: &str| {
+        (serving.problems.iter()).any(|own| own.code == code && own.severity == Critical)
+    };
+    sync.problems.iter().all(|problem| {
+        !["no_tables", "tables_behind"].contains(&&*problem.code)
+            && (problem.severity != Critical || is_shared(&problem.code))
+    })
 }
 
 /// Adds each problem that all answering copies have, because one intact copy is enough.
@@ -80,6 +91,18 @@ pub fn add_upstream_problems(
             }
         }
     }
+    let is_reported = ["no_tables", "tables_behind"]
+        .iter()
+        .any(|code| health.has_problem(code));
+    if !is_reported
+        && !sync_answers.is_empty()
+        && !sync_answers
+            .iter()
+            .any(|sync| has_current_tables(sync, health))
+    {
+        let detail = "no entry of sync_urls has current tables, so light wallets cannot sync through this gateway";
+        health.add_problem(Warning, "no_tables", detail);
+    }
     // The URLs are internal, and the problems are public.
     let list_silent = |key: &str, upstreams: &[UpstreamObservation]| {
         let indexes = (0..upstreams.len()).filter(|&index| upstreams[index].health.is_none());
@@ -103,7 +126,7 @@ mod tests {
     use shardnote_protocol::chain::ShardId;
 
     use super::*;
-    use crate::Severity::{Critical, Incomplete};
+    use crate::Severity::Incomplete;
 
     #[test]
     fn inherits_only_the_problems_of_all_answering_copies() {
@@ -114,12 +137,15 @@ mod tests {
                 health.add_listed_problem(Critical, "archive_conflict", "of", [chain].iter());
                 health.add_problem(Incomplete, "tables_behind", "");
             }
+            if kind == 's' {
+                health.add_problem(Critical, "stalled", "");
+            }
             UpstreamObservation {
                 health: (kind != 'x').then_some(health),
                 chains: vec![chain],
             }
         };
-        // `.` is healthy, `!` has problems and `x` does not answer. Two ingest copies follow each chain.
+        // `.` is healthy, `!` has problems, `s` gets no blocks and `x` does not answer. Two ingest copies follow each chain.
         for (ingests, syncs, expected) in [
             ("....", "..", ""),
             ("!..!", "!.", ""),
@@ -127,6 +153,9 @@ mod tests {
             ("!x..", "..", "archive_conflict upstream_unreachable"),
             ("xx..", "..", "upstream_unreachable"),
             ("....", "!x", "tables_behind upstream_unreachable"),
+            ("....", "s.", ""),
+            ("....", "ss", "no_tables"),
+            ("....", "s!", "no_tables"),
             ("....", "xx", "no_tables upstream_unreachable"),
         ] {
             let [ingests, syncs] = [ingests, syncs].map(|kinds| {
@@ -139,5 +168,9 @@ mod tests {
             assert_eq!(codes.join(" "), expected);
             assert!(!health.lists_subject("archive_conflict", chains[1]));
         }
+        let stalled = observe(chains[0], 's');
+        let mut health = stalled.health.clone().unwrap();
+        add_upstream_problems(&mut health, &chains, &[], &[stalled]);
+        assert!(!health.has_problem("no_tables"));
     }
 }
