@@ -432,7 +432,7 @@ impl Backend for LightBackend {
             if self.context().account.till_key.is_some() {
                 return self.sync_before_request().await.map(drop);
             }
-            match self.pool().probe_head().await? {
+            match self.pool().probe_before_request().await? {
                 HeadState::MayBeSpent => self.sync_since(self.monotonic_time()).await,
                 HeadState::Unspent => Ok(()),
             }

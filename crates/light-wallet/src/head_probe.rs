@@ -1,7 +1,8 @@
 //! Rule HEAD-9: tells whether the head is spent, with one lookup for each day.
 //!
 //! While the head is unspent, the wallet has not moved, and its pending transaction is neither saved nor
-//! in conflict.
+//! in conflict. Before an invoice, the same queries show which of its next tag keys another device has
+//! already been paid under. A payer of such a key would use a counter that the invoice's wait lacks.
 
 use futures::{StreamExt, TryStreamExt, stream};
 use shardnote_pir::{Capacity, Lookup, Manifest, Scope};
@@ -10,24 +11,46 @@ use shardnote_wallet_core::{error::Result, store::Store};
 use crate::{
     blocks::BatchSearcher,
     checkpoint::VerifiedCheckpoint,
+    issue::list_next_invoice_keys,
+    keys::{KeyId, TagId},
     operators::{DECODING_TICKS_PER_EPOCH, OperatorPool},
-    state::{LightState, ReadPosition, are_heads_applied, read_next_head_tag},
+    state::{LightState, ReadPosition, are_heads_applied, read_next_head_tag, write_next_index},
 };
 
 /// The most tag tables whose queries are in progress at once.
 const MAX_CONCURRENT_QUERY_COUNT: usize = 8;
+/// The keys of the next invoices that a probe looks up. Each costs as much as the head.
+const INVOICE_KEY_COUNT: usize = 4;
 
 /// What the batches since the last sync say about the newest head that the device knows.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum HeadState {
     Unspent,
-    /// Only a sync can tell.
+    /// Only a sync can tell, or can find an unpaid invoice key.
     MayBeSpent,
+}
+
+/// The lookups of one probe, and their results so far.
+#[derive(Default)]
+struct Probe {
+    invoice_keys: Vec<KeyId>,
+    /// The head's key, if its next tag has matched, and those of `invoice_keys` that are paid.
+    matched_keys: Vec<KeyId>,
 }
 
 impl OperatorPool {
     /// Moves the cursor, unless the device scans or is restoring.
     pub async fn probe_head(&self) -> Result<HeadState> {
+        self.run_probe(0).await
+    }
+
+    /// Like [`Self::probe_head`], and makes the next invoice skip the keys that are paid. That causes no
+    /// request, unless all the keys that it has looked up are paid.
+    pub async fn probe_before_request(&self) -> Result<HeadState> {
+        self.run_probe(INVOICE_KEY_COUNT).await
+    }
+
+    async fn run_probe(&self, invoice_key_count: usize) -> Result<HeadState> {
         let read_position = |store: &Store| {
             let position = LightState::read(store)?.position;
             Ok((position, store.read_synced_block()?, store.is_restoring()?))
@@ -37,65 +60,111 @@ impl OperatorPool {
         else {
             return Ok(HeadState::MayBeSpent);
         };
-        loop {
+        let mut probe = Probe::default();
+        while !probe.matched_keys.contains(&KeyId::HEAD) {
             let (checkpoint, manifest) =
                 (self.fetch_manifest(Scope::Sync(cursor), Some(read_block))).await?;
             self.commit_findings(checkpoint.clone(), |_| Ok(())).await?;
-            if self.probe_tables(&manifest).await? {
-                return Ok(HeadState::MayBeSpent);
+            if probe.invoice_keys.len() < invoice_key_count {
+                let list_keys =
+                    move |store: &Store| list_next_invoice_keys(store, invoice_key_count);
+                probe.invoice_keys = self.context.read_store(list_keys).await?;
             }
-            if manifest.is_complete() {
-                return self.probe_tail(checkpoint).await;
+            self.probe_tables(&manifest, &mut probe).await?;
+            if manifest.is_complete() && !probe.matched_keys.contains(&KeyId::HEAD) {
+                self.probe_tail(checkpoint, &mut probe).await?;
+                return self.finish_probe(probe).await;
             }
             cursor = manifest.next_cursor();
         }
+        Ok(HeadState::MayBeSpent)
     }
 
-    /// Tells whether any tag table of `manifest` has the tag of the next head. It queries all of them,
-    /// so that no operator learns the day of a match.
-    async fn probe_tables(&self, manifest: &Manifest) -> Result<bool> {
-        stream::iter(0..manifest.tag_tables().len())
-            .map(|table_index| self.probe_table(manifest, table_index))
+    async fn finish_probe(&self, probe: Probe) -> Result<HeadState> {
+        let (keys, matched_keys) = (probe.invoice_keys, probe.matched_keys);
+        let unpaid_key = keys.iter().find(|key| !matched_keys.contains(key));
+        if matched_keys.contains(&KeyId::HEAD) || unpaid_key.is_none() && !keys.is_empty() {
+            return Ok(HeadState::MayBeSpent);
+        }
+        // It writes also if no key is paid, so that the next request has the same delay.
+        if let Some(&KeyId { series, index }) = unpaid_key {
+            let write = move |store: &Store| write_next_index(store, series, index);
+            self.context.write_store(write).await?;
+        }
+        Ok(HeadState::Unspent)
+    }
+
+    /// Queries all tag tables of `manifest`, so that no operator learns the day of a match.
+    async fn probe_tables(&self, manifest: &Manifest, probe: &mut Probe) -> Result<()> {
+        let keys: Vec<_> = stream::iter(0..manifest.tag_tables().len())
+            .map(|table_index| self.probe_table(manifest, table_index, probe.invoice_keys.clone()))
             .buffer_unordered(MAX_CONCURRENT_QUERY_COUNT)
-            .try_fold(false, async |has_earlier_match, has_match| {
-                Ok(has_earlier_match || has_match)
-            })
-            .await
+            .try_concat()
+            .await?;
+        probe.matched_keys.extend(keys);
+        Ok(())
     }
 
-    async fn probe_table(&self, manifest: &Manifest, table_index: usize) -> Result<bool> {
+    /// Returns the keys that match. It looks up `invoice_keys` only under the days that a payer may still use.
+    async fn probe_table(
+        &self,
+        manifest: &Manifest,
+        table_index: usize,
+        invoice_keys: Vec<KeyId>,
+    ) -> Result<Vec<KeyId>> {
         let days = manifest.tag_tables()[table_index].days.clone();
         let list_lookups = move |store: &Store| {
-            let build_lookup = |day| {
-                let key = read_next_head_tag(store, day)?.derive_lookup_key(store.account);
-                Ok(Lookup { day, key, group: 0 })
-            };
-            days.into_iter().map(build_lookup).collect()
+            let oldest_day = store.get_oldest_tag_day(store.read_cursor()?.ledger_time_ms());
+            let mut tags = Vec::new();
+            for day in days {
+                tags.push(read_next_head_tag(store, day)?);
+                let keys = invoice_keys.iter().filter(|_| day >= oldest_day);
+                tags.extend(keys.map(|&key| TagId {
+                    day,
+                    key,
+                    counter: 0,
+                }));
+            }
+            let lookups = Vec::from_iter(tags.iter().map(|tag| Lookup {
+                day: tag.day,
+                key: tag.derive_lookup_key(store.account),
+                group: 0,
+            }));
+            Ok((tags, lookups))
         };
-        let lookups: Vec<_> = self.context.read_store(list_lookups).await?;
+        let (tags, lookups) = self.context.read_store(list_lookups).await?;
         let capacity = Capacity::Plain(lookups.len());
         let results =
             (self.run_query(manifest.look_up_tags(table_index, &lookups, capacity))).await?;
-        Ok((results.iter()).any(|matches| !matches.row_indexes.is_empty()))
+        let matches = tags.iter().zip(results);
+        Ok(Vec::from_iter(matches.filter_map(|(tag, matches)| {
+            (!matches.row_indexes.is_empty()).then_some(tag.key)
+        })))
     }
 
-    async fn probe_tail(&self, mut checkpoint: VerifiedCheckpoint) -> Result<HeadState> {
+    async fn probe_tail(
+        &self,
+        mut checkpoint: VerifiedCheckpoint,
+        probe: &mut Probe,
+    ) -> Result<()> {
         let Some(batches) = self.download_tail(checkpoint.get_tail_positions()).await? else {
             let manifest = self.fetch_tail_manifest(&checkpoint).await?;
-            return Ok(match self.probe_tables(&manifest).await? {
-                true => HeadState::MayBeSpent,
-                false => HeadState::Unspent,
-            });
+            return self.probe_tables(&manifest, probe).await;
         };
         self.record_reply();
         let mut searcher = BatchSearcher::new(None, true);
         let hits = (self.search_download(batches, &mut checkpoint, &mut searcher)).await?;
         self.wait_for_tick(DECODING_TICKS_PER_EPOCH).await;
         let tags = Vec::from_iter(hits.iter().map(|hit| hit.tag));
-        let read_state = move |store: &Store| match are_heads_applied(store, &tags)? {
-            true => Ok(HeadState::Unspent),
-            false => Ok(HeadState::MayBeSpent),
-        };
-        self.context.read_store(read_state).await
+        let keys = tags.iter().map(|tag| tag.key);
+        (probe.matched_keys).extend(keys.filter(|&key| key != KeyId::HEAD));
+        if !(self
+            .context
+            .read_store(move |store| are_heads_applied(store, &tags)))
+        .await?
+        {
+            probe.matched_keys.push(KeyId::HEAD);
+        }
+        Ok(())
     }
 }

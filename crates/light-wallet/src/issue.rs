@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use shardnote_protocol::{
-    request::{PaymentUri, RequestKind, get_tag_period},
+    request::{MAX_INVOICE_DAY_COUNT, PaymentUri, RequestKind, get_tag_period},
     text::PaymentId,
 };
 use shardnote_wallet_core::{
@@ -165,11 +165,33 @@ fn take_next_key(store: &Store, series: Series) -> Result<KeyId> {
     } else {
         gap.start
     };
-    // Other devices' unpaid requests most likely have the lowest indexes, so those come last.
-    let candidates = (next_index..gap.end).chain(gap.rev());
+    let candidates = order_indexes(gap, next_index);
     let index = find_free_index(store, series, candidates)?.unwrap_or(repeated_index);
     write_next_index(store, series, index + 1)?;
     Ok(KeyId { series, index })
+}
+
+/// Other devices' unpaid requests most likely have the lowest indexes, so those come last.
+fn order_indexes(gap: Range<u64>, next_index: u64) -> impl Iterator<Item = u64> {
+    let next_index = next_index.clamp(gap.start, gap.end);
+    (next_index..gap.end).chain((gap.start..next_index).rev())
+}
+
+/// Returns at most `key_count` unissued keys, in the order in which invoices without a chosen expiry get them.
+pub(crate) fn list_next_invoice_keys(store: &Store, key_count: usize) -> Result<Vec<KeyId>> {
+    let day = get_tag_period(store.read_cursor()?.ledger_time_ms());
+    let series = select_invoice_series(store, day + MAX_INVOICE_DAY_COUNT)?;
+    let mut indexes = order_indexes(read_gap(store, series)?, read_next_index(store, series)?);
+    let free_indexes =
+        std::iter::from_fn(|| find_free_index(store, series, indexes.by_ref()).transpose());
+    (free_indexes.take(key_count))
+        .map(|index| {
+            Ok(KeyId {
+                series,
+                index: index?,
+            })
+        })
+        .collect()
 }
 
 fn assign_key(

@@ -71,9 +71,7 @@ async fn read_records(
                 let progress = reader.accept_update(&query, *update, |checkpoint| {
                     checkpoint.verify(&operators.network.genesis, SHARD).is_ok()
                 });
-                // After a pause of the test process, a tail table can repeat a record.
-                let new_records = progress.unwrap().records.into_iter();
-                records.extend(new_records.filter(|record| record.tree == TreeKind::Receipt));
+                records.extend(progress.unwrap().records);
             }
         }
         Some(())
@@ -102,8 +100,12 @@ async fn streams_the_certified_record_of_a_key_and_names_a_failed_peer() {
         ),
         read_records(&operators, unpaid_reader, [7; 16]),
     );
-    let commitments = Vec::from_iter(paid.iter().map(|record| record.output.commitment));
-    assert_eq!((commitments, unpaid.len()), (vec![output.commitment], 0));
+    // After a pause of the test process, a tail table can repeat the record.
+    assert!((paid.iter()).all(|record| record.output.commitment == output.commitment));
+    let sealed_records = paid
+        .iter()
+        .filter(|record| record.tree == TreeKind::Receipt);
+    assert_eq!((sealed_records.count(), unpaid.len()), (1, 0));
     // A stream catches up if its tables are built before it starts.
     for names in [
         &["record_streams_total"][..],

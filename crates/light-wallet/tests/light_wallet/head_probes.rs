@@ -1,11 +1,14 @@
 //! Rule HEAD-9: a light wallet checks for a move without a sync, unless another device has paid.
 
 use shardnote_protocol::{
-    chain::ChainId,
+    chain::{ChainId, ShardId},
     keys::WalletKind::Light,
-    request::RequestKind::{Invoice, Standing},
+    request::{
+        PaymentUri,
+        RequestKind::{Invoice, Standing},
+    },
 };
-use shardnote_wallet_core::PaymentStatus::Settled;
+use shardnote_wallet_core::{PaymentStatus::Settled, RequestEntry};
 
 use crate::{
     harness::{Device, EPOCH, HOME_SHARD, REMOTE_SHARD, World},
@@ -146,4 +149,65 @@ async fn watch_between_syncs_has_one_slot_and_leaves_later_counters_to_the_sync(
     };
     assert_eq!(watch_invoice(&phone).await, [7, 7]);
     assert_eq!(watch_invoice(&tablet).await, [0, 7]);
+}
+
+/// Issues a new sale as `request` does.
+async fn issue_sale(device: &Device) -> (RequestEntry, PaymentUri) {
+    device.check_not_moved().await.unwrap();
+    device.issue_entry(Invoice, None).await.unwrap()
+}
+
+/// Lets the one customer of the world pay `invoice` from `shard`, and returns what its wait shows.
+async fn pay_and_watch(
+    device: &Device,
+    (entry, invoice): (RequestEntry, PaymentUri),
+    shard: ShardId,
+) -> u64 {
+    device.world.save_income(shard, &invoice, 7);
+    let watch = device.watch_request(entry.id.parse().unwrap(), 4 * EPOCH, |_| {});
+    watch.await.unwrap().received.0
+}
+
+/// Rule HEAD-9. Without the root, the earlier payments are in the tail.
+#[tokio::test(start_paused = true)]
+async fn wait_on_each_copy_shows_a_customer_who_has_paid_all_earlier_copies() {
+    for (shard, chains) in [(REMOTE_SHARD, &[][..]), (HOME_SHARD, &[ChainId::Root])] {
+        let world = World::start().await;
+        let original = world.create_wallet().await;
+        world.cut_off_chains(chains);
+        for copy_index in 0..6 {
+            let copy = original.copy_database();
+            world.take_calls();
+            let sale = issue_sale(&copy).await;
+            let has_synced = (world.take_calls().iter()).any(|call| call.method == "GetFence");
+            assert_eq!(
+                pay_and_watch(&copy, sale, shard).await,
+                7,
+                "copy_index={copy_index}"
+            );
+            assert_eq!(has_synced, copy_index >= 4, "copy_index={copy_index}");
+        }
+    }
+}
+
+/// Known issue: the copies share a tag key, and the wait has slots only for its counters 0 and 1.
+///
+/// Trigger: Three copies of a light wallet have an open invoice at once, and one customer pays all three.
+/// Effect: The third `request --wait` can end with `open`, and only `requests` or a sync shows the payment.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the third wait has missed its payment")]
+async fn wait_shows_a_customer_of_three_concurrent_invoices() {
+    let world = World::start().await;
+    let original = world.create_wallet().await;
+    let copies = [(); 3].map(|()| original.copy_database());
+    let mut sales = Vec::new();
+    for copy in &copies {
+        sales.push(issue_sale(copy).await);
+    }
+    let mut amounts = Vec::new();
+    for (copy, sale) in copies.iter().zip(sales) {
+        amounts.push(pay_and_watch(copy, sale, REMOTE_SHARD).await);
+    }
+    assert_eq!(amounts[..2], [7, 7]);
+    assert_eq!(amounts[2], 7, "the third wait has missed its payment");
 }
