@@ -7,5 +7,20 @@
   A move that fails with an error leaves it working, as before.
 - **Test:** `wallets_of_a_move_without_a_fee_pay_an_id_once`.
 - **Cost:** whoever gives such a move up must restore the old mnemonic into a new directory.
-- **Open:** `other_copy_of_a_move_without_a_fee_pays_no_id_of_the_successor`. Copies share only the ledger, and the old wallet can write nothing
-  there. [../moving-a-wallet.md](../moving-a-wallet.md) says why the successor neither pays that fee nor waits for it.
+
+## Other copies
+
+`other_copy_of_a_move_without_a_fee_pays_no_id_of_the_successor` stayed open: a restore of the old wallet paid the same id, because copies
+share only the ledger, and the old wallet could write nothing there. Two remedies had been rejected one by one. Together they have neither drawback.
+
+| Option | Verdict |
+|---|---|
+| The successor sends the old wallet a notice | Rejected. It spends no head and no lock, so a copy with known notes can pay without reading it |
+| Only refuse ids in the successor | Rejected earlier. It would pay no invoice until someone paid the old wallet |
+| Only let the successor supply the fee | Rejected earlier. A thief can take it, again and again, and the successor may have no money yet |
+| Refuse ids, and supply the fee once | Chosen. The refusal gives safety, also if a thief takes the fee. It ends with the first `move` after either wallet has money, and a wallet without money pays nothing anyway |
+
+- **Tests:** that test, `wallets_of_a_move_without_a_fee_pay_an_id_once` and `successor_supplies_the_fee_of_a_move_once`.
+- **Cost:** such a move costs the successor three fees, or four if it is light. A thief can get one fee and one minor unit.
+- **No fix can exist** while neither wallet has a fee. Nothing is then written, so every other copy of both wallets has exactly the state that it
+  would have without the command, and must pay as it would then. The command fails, and both of its directories refuse ids.

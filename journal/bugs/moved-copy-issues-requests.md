@@ -10,3 +10,15 @@
   app that has synced learns of the move only by its next sync: `running_light_copy_issues_no_invoice_just_after_a_move` is expected to
   fail.
 - Cost: each `request` and `address` command of a light wallet cost a sync, which [a probe](request-downloads-the-tail.md) has replaced. `address` waits up to 30 s for silent gateways.
+
+## A running device
+
+`serve` now probes its head before each new sale, through the call that the command uses. A server's other invoices each cost a whole sync, so
+the probe adds no new kind of load. `light_server_issues_no_invoice_just_after_a_move` shows it. The web wallet issues the invoices of the peak,
+and stays open. These options for it were compared by reasoning:
+
+| Option | Verdict |
+|---|---|
+| A lease: a device probes if its last sync is over 60 epochs old, and `move` returns only after that time | It passes the test. But the same invoices are issued at the same times, and every light move takes a minute longer |
+| Look up the head in the wait | The wait starts after the invoice is shown |
+| With its checkpoint, the device downloads 3 bytes of the first nullifier of each transaction of its shard since the last sync, and probes only after a match | Private, and needs no query. It costs about 28 kB for each invoice at the peak (derived: 312 transactions/s for 30 s). It needs a new gateway call and index, and is the next thing to try |

@@ -8,8 +8,9 @@
   the hour of the sale. The tag of the return address was rejected, because a refund with `--to` lacks it. A third output to the till would
   have given the refund the public shape of a payroll, and a separate transaction a second fee.
 - A tester of the fix found that a refund had no notice if 0.4.0 had made an earlier one. The shop now checks for the tag itself. A till that
-  scans also misses a notice that it has read with 0.4.0, so tills must be upgraded before their shop.
-- Test: `no_till_confirms_a_sale_that_its_shop_has_refunded`.
+  scans also missed a notice that it had read with 0.4.0. It now records the height of its upgrade. Confirming an earlier sale downloads its shard's
+  blocks from that sale to that height, once. A rescan was rejected, because it reads every shard's outputs since the genesis.
+- Test: `no_till_confirms_a_sale_that_its_shop_has_refunded`, `upgraded_till_finds_a_notice_in_the_blocks_that_it_has_read_before`.
 - Cost: a scanning till recovers the lookup key of each output of its own shard. A confirmation in a till that reads by tags takes two
   syncs, and shows the gateways the hour of the sale. A refund that 0.4.0 made has no notice, and one that the ledger could not deliver
   still counts.

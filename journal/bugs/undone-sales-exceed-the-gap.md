@@ -14,5 +14,8 @@ and misses the payment for some `k`. A restore from an early increment can undo 
 | A larger gap, always or after a record | It moves the threshold. Every light wallet would pay for the lookups, because all devices must make the same ones (TAG-6) |
 | Trial-decrypt the 7 days after each record, in every restored wallet | Complete, and what `recover` does. Each phone would download those days of the whole ledger, although almost none has had 32 sales in the undone seconds |
 | Take the highest index from the old directory | Other devices and later restores would lack it, and their balances would differ |
+| The invoice names the block of its issue, and payers refuse one that a record abandons | Incomplete. A payment that another shard saved before the record survives, while the earlier same-shard sales are undone |
+| Bound `k` by the time between the last surviving block and the record | An index can grow by 32 in each epoch, so one hour needs 115,200 lookups for each series and day |
+| A fixed set of indexes, which no history moves | Complete. But a shop with more sales in a day than indexes repeats tag keys, which shows everyone on ordinary days that those payments have one payee |
 
 So the guide to recoveries tells such a shop to run `recover`, whose sweep gives the payment to every device.

@@ -1,4 +1,4 @@
-"""Runs the check that the argument names. Each probes the limit of `wallet serve`, or what a token without `read` learns."""
+"""Runs the check that the argument names. Each probes a refusal of `wallet serve`, or what a token without `read` learns."""
 
 import pathlib
 import sys
@@ -79,6 +79,28 @@ def check_refusal_hides_sale_amount(_payee):
         firm.receipt = receipt
         wrong, exact = (send_request(firm, clerk, REFUNDS_PATH, "whole", {"to": invoice}) for invoice in invoices)
     assert (wrong["error_code"], exact["status"]) == ("amount_mismatch", "settled"), (wrong, exact)
+
+
+def check_refusal_hides_claim_amount(_payee):
+    clerk = create_token("shardnote", "firm", "clerk", "spend")
+    pathlib.Path("balances.csv").write_text("reference,amount\nM-1,60\n")
+    run_wallet("firm", "claims --id first fund balances.csv --total 60")
+    with serve_wallet("shardnote", "firm", "--approval-above", "50") as firm:
+        bodies = [{"rows": [{"reference": "M-1", "amount": amount}], "total": amount} for amount in ["59", "60"]]
+        error_codes = [send_request(firm, clerk, "/v1/claims/{id}/fund", "guess", body)["error_code"] for body in bodies]
+    assert error_codes == ["approval_required"] * 2, f"a refusal confirms the member's amount: {error_codes}"
+    with serve_wallet("shardnote", "firm") as firm:
+        assert send_request(firm, clerk, "/v1/claims/{id}/fund", "guess", bodies[1])["error_code"] == "review_required"
+
+
+def check_server_notices_move(_payee):
+    create_wallet("phone", "--shard 0 --light", 10)
+    run_wallet("phone", "backup --to counter")
+    with serve_wallet("shardnote", "counter") as counter:
+        counter.pay("/v1/requests", "before", {"amount": "1", "new_sale": True})
+        run_wallet("phone", "move --to-shard 1 --allow-delay")
+        response = send_request(counter, {}, "/v1/requests", "after", {"amount": "1", "new_sale": True})
+    assert response.get("error_code") == "wallet_moved", response
 
 
 if __name__ == "__main__":

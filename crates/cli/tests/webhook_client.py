@@ -73,6 +73,26 @@ def check_upgraded_backlog(receiver, creation):
     assert_messages(receiver, "upgraded-backup", ["backlog"], ["backlog"])
 
 
+def check_undone_backlog(receiver, creation):
+    """The queued messages wait for a sync, and those of a payment that the wallet then lacks are not sent."""
+    create_wallet("undone", "--shard 0")
+    run_wallet("undone", creation)
+    sell("undone", "undone")
+    receiver.is_available = False
+    with serve_wallet("shardnote", "undone"):
+        wait_until(lambda: run_wallet("undone", "webhook list")["webhooks"][0]["pending_count"] == 2)
+    # This wallet stands for the restored one, which lacks that sale.
+    create_wallet("replacement", "--shard 0")
+    for path in pathlib.Path("undone").glob("api.sqlite*"):
+        shutil.copy(path, "replacement")
+    for directory in ["undone", "replacement"]:
+        run_wallet(directory, "webhook retry shop")
+    receiver.is_available = True
+    sell("replacement", "later")
+    assert_messages(receiver, "replacement", ["later"], ["later"])
+    assert_messages(receiver, "undone", ["undone"], ["undone"])
+
+
 def main():
     receiver = http.server.ThreadingHTTPServer(("127.0.0.1", 0), ReceiverHandler)
     receiver.messages, receiver.is_available = [], True
@@ -111,6 +131,7 @@ def main():
     assert_messages(receiver, "before-webhook", ["lost"], ["open", "lost"])
 
     check_upgraded_backlog(receiver, creation)
+    check_undone_backlog(receiver, creation)
 
 
 if __name__ == "__main__":

@@ -3,14 +3,58 @@
 //! A conflicting certificate alone proves nothing, because a gateway can keep and replay the blocks that a
 //! recovery has abandoned. Only a recovery record or a read fence shows which history continues.
 
-use shardnote_protocol::chain::ChainId;
+use serde::Serialize;
+use shardnote_protocol::{amount::Amount, chain::ChainId};
 
 use crate::{
     context::Context,
     error::{GatewayFault, Result, WalletError},
     fence::fetch_fenced_header,
-    store::Store,
+    history::list_history,
+    status::{Direction, PaymentKind},
+    storage::Access,
+    store::{HistoryQuery, Store},
 };
+
+/// An entry of a history that may be undone, so it has no status. The fields are the keys of its JSON form.
+#[derive(Clone, PartialEq, Eq, Serialize)]
+pub struct UnverifiedPayment {
+    pub id: String,
+    pub direction: Direction,
+    pub kind: PaymentKind,
+    pub amount: Amount,
+    /// A private address is abbreviated.
+    pub to: Option<String>,
+    pub memo: String,
+    pub request_id: Option<String>,
+    pub timestamp_ms: u64,
+}
+
+shardnote_protocol::impl_redacted_debug!(UnverifiedPayment);
+
+/// Returns the live entries, oldest first, also after a history conflict.
+pub(crate) async fn list_unverified_payments(context: &Context) -> Result<Vec<UnverifiedPayment>> {
+    let reader = context.clone();
+    let read_entries = move || {
+        reader.run_blocking_transaction(Access::Read, |store| {
+            list_history(store, HistoryQuery::default())
+        })
+    };
+    let entries = context.executor.run_blocking(read_entries).await?;
+    let payments = (entries.into_iter().filter(|entry| entry.status.is_live())).map(|entry| {
+        UnverifiedPayment {
+            id: entry.id,
+            direction: entry.direction,
+            kind: entry.kind,
+            amount: entry.amount,
+            to: entry.to,
+            memo: entry.memo,
+            request_id: entry.request_id,
+            timestamp_ms: entry.timestamp_ms,
+        }
+    });
+    Ok(payments.collect())
+}
 
 impl Store<'_> {
     /// Fails with [`WalletError::HistoryConflict`] if any process has stored a conflict, this one has

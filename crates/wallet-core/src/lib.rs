@@ -75,6 +75,7 @@ pub mod types {
     pub use crate::{
         backend::SyncProgress,
         clear_account::{ClearAccount, ClearState},
+        conflict::UnverifiedPayment,
         disclosure::{DisclosedPayment, Disclosure, OutputOpening},
         error::{
             ERROR_CODES, ErrorCode, ErrorKind, GatewayFailure, GatewayFault, ReviewCause,

@@ -187,12 +187,12 @@ async fn sync_before_request(
     Ok(true)
 }
 
-/// Rule MOVE-3. Without a gateway, only a stored move counts.
-pub(crate) async fn check_not_moved(context: &Context, backend: &dyn Backend) -> Result<()> {
+/// Rule MOVE-3: stores another copy's move, if a gateway answers.
+pub(crate) async fn look_for_move(context: &Context, backend: &dyn Backend) -> Result<()> {
     let update = backend.look_for_move();
     match (context.await_with_deadline(context.clock.monotonic_time(), update)).await {
         Err(error) if !error.is_gateway_failure() => Err(error),
-        _ => context.read_store(|store| store.check_not_moved()).await,
+        _ => Ok(()),
     }
 }
 

@@ -26,7 +26,7 @@ use crate::{
     platform::Platform,
     shard_choice::fetch_network_status,
     storage::{Access, Storage},
-    store::{Cursor, Identity, Store, create_database, open_database},
+    store::{Cursor, Identity, ShardStatuses, Store, create_database, open_database},
 };
 
 /// Where the keys of a wallet come from.
@@ -190,14 +190,32 @@ impl WalletDefinition {
 
 impl StartFinder {
     async fn fetch_checkpoint(&self) -> Result<Checkpoint> {
-        fail_over(self.gateways.list_by_preference(), |gateway| async move {
+        let checkpoint = fail_over(self.gateways.list_by_preference(), |gateway| async move {
             let checkpoint = gateway
                 .retry_while_overloaded(|| gateway.client.get_checkpoint(self.shard))
                 .await?;
             checkpoint.verify(&self.committees, self.shard)?;
             Ok(checkpoint)
+        });
+        match checkpoint.await {
+            Err(_) if self.is_shard_pending().await => {
+                Err(WalletError::from_invalid_argument(format!(
+                    "shard={} is pending: it was added, and has not started yet; choose another one",
+                    self.shard
+                )))
+            }
+            result => result,
+        }
+    }
+
+    /// Only a shard that a configuration has added can be pending.
+    async fn is_shard_pending(&self) -> bool {
+        let status = fetch_network_status(&self.gateways, &self.committees).await;
+        status.is_ok_and(|status| {
+            let statuses = ShardStatuses::new(status);
+            let mut shards = statuses.list_active_shards(self.committees.genesis());
+            !shards.any(|shard| shard == self.shard)
         })
-        .await
     }
 
     /// Rule TILL-4: fails if a recovery has undone `addition`. The request for its block shows a gateway

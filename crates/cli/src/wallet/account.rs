@@ -11,7 +11,7 @@ use shardnote_command::{
 };
 use shardnote_protocol::{address::TextForm, request::RequestKind};
 use shardnote_wallet::{
-    RequestTerms, Wallet, WalletError, format_history_csv, generate_payment_id,
+    RequestTerms, Wallet, WalletError, format_history_csv, format_time, generate_payment_id,
 };
 
 use super::messages;
@@ -164,9 +164,38 @@ pub(super) async fn report_balance(wallet: &Wallet) -> Result<Report> {
     ))
 }
 
+/// Rule WALLET-4: reports `conflict` with the ids that a restored wallet must repeat.
+async fn report_unverified_history(wallet: &Wallet, conflict: &Failure) -> Result<Report> {
+    let payments = wallet.list_unverified_payments().await?;
+    let mut text = format!(
+        "Any of these entries may be undone. Compare them with the `history` of the restored wallet.\n\
+         {:<21}{:<10}{:<13}{:>14}  {:<34}memo\n",
+        "time (UTC)", "direction", "kind", "amount", "id"
+    );
+    for payment in &payments {
+        text += &format!(
+            "{}  {:<10}{:<13}{:>14}  {:<32}  {}\n",
+            format_time(payment.timestamp_ms),
+            payment.direction,
+            payment.kind,
+            payment.amount,
+            payment.id,
+            payment.memo
+        );
+    }
+    let mut json = json!(conflict);
+    json["unverified_payments"] = json!(payments);
+    Ok(build_report(&json, text, Some(conflict)))
+}
+
 impl HistoryArguments {
     pub async fn report_history(self, wallet: &Wallet) -> Result<Report> {
-        let sync = sync_or_read_stored_state(wallet).await?;
+        let sync = match sync_or_read_stored_state(wallet).await {
+            Err(conflict @ WalletError::HistoryConflict { .. }) => {
+                return report_unverified_history(wallet, &Failure::new(&conflict)).await;
+            }
+            result => result?,
+        };
         let mut json = json!(sync);
         let entries = wallet.list_statement().await?;
         json["payments"] = json!(entries);

@@ -117,6 +117,8 @@ impl ScopeArguments {
                 break;
             }
         }
+        // The receipt numbers order the sales of one block in the same way on every copy.
+        sales.sort_by_cached_key(|sale| (sale.timestamp_ms, sale.receipt.to_string()));
         let mut json = json!(sync);
         json["sale_count"] = json!(sales.len());
         let text = match &self.csv_file {

@@ -290,7 +290,7 @@ async fn reclaim_codes(
     });
     let reclamation = reclamation.await?;
     let text = format!(
-        "{} code(s) have returned {} to this wallet. Members have redeemed {} first.",
+        "{} code(s) have returned {} to this wallet in all, earlier commands included. Members have redeemed {} first.",
         reclamation.reclaimed_count, reclamation.reclaimed, reclamation.redeemed_count
     );
     Ok(Report::new(json!(reclamation), text))

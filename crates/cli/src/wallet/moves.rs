@@ -17,7 +17,7 @@ use super::{
     secrets,
 };
 
-const NOT_MOVED_MESSAGE: &str = "this move has not taken effect, because no money covers the fee of the transaction that tells all copies; pay the old wallet more than two fees, or the new one if another move has emptied the old, and repeat this command or use --follow";
+const NOT_MOVED_MESSAGE: &str = "this move has not taken effect, because no money covers the fee of the transaction that tells all copies; pay either wallet at least five fees, and repeat this command. Until then, the new directory pays no id and no invoice";
 
 #[derive(Args)]
 #[command(group = ArgGroup::new("destination").required(true).multiple(true))]
@@ -207,6 +207,18 @@ fn build_move_report(successor: &Wallet, directory: &Path, report: &MoveReport) 
         text += &format!(
             "Refunded: {} to {} of \"{}\"; a later payment has paid that amount there under \"{new_id}\"\n",
             wage.amount, wage.to, wage.id
+        );
+    }
+    if !report.active_tills.is_empty() {
+        text += &format!(
+            "These tills still pay the old wallet, so replace their keys: {:?}\n",
+            report.active_tills
+        );
+    }
+    if report.open_claim_count > 0 {
+        text += &format!(
+            "{} claim code(s) of the old wallet are open, and whoever has the old mnemonic can take their money. To move it, run `claims reclaim --all` there, and repeat this command.\n",
+            report.open_claim_count
         );
     }
     if !report.payers.is_empty() {

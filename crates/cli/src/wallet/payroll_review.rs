@@ -50,7 +50,7 @@ pub(super) fn describe_remedy(cause: &ReviewCause) -> String {
         }
         ReviewCause::ClaimsOfPredecessor => "compare the file with that wallet's `claims report`",
         ReviewCause::Unchecked(UncheckedCause::EarlierNamesUnknown) => {
-            "--dry-run with the last payroll's file and --id stores its names. Or check the addresses yourself"
+            "--dry-run with the file and --id of the last payroll, and of each one that the review names, stores their names. Or check the addresses yourself"
         }
         ReviewCause::Unchecked(UncheckedCause::UnreadColumn) => {
             "name it with --name-column or --number-column, also in a --dry-run with the last payroll's file and --id. Or check the addresses yourself"
@@ -121,6 +121,12 @@ pub(super) fn summarize_review(review: &PayrollReview, recurring_count: usize) -
             line_count => format!("{line_count} lines"),
         };
         text += &format!("Warning: the addresses of {rows} were not checked, because {cause}\n");
+    }
+    if !review.unread_ids.is_empty() {
+        text += &format!(
+            "Warning: a joiner may be a former employee of the payrolls {:?}, whose files this directory has not read\n",
+            review.unread_ids
+        );
     }
     if let Some(id) = &review.repeats_id {
         text += &format!(

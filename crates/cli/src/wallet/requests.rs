@@ -168,10 +168,7 @@ impl RequestArguments {
         let entry = if self.is_recovery {
             wallet.recover_request(terms).await?
         } else if is_new_sale {
-            if wallet.is_light() && !self.is_standing {
-                wallet.check_not_moved().await?;
-            }
-            wallet.create_new_sale(terms).await?
+            wallet.create_probed_sale(terms).await?
         } else {
             wallet.create_request(terms).await?
         };

@@ -182,6 +182,8 @@ fn wallets_with_the_original_network_file_pay_across_a_growth_with_three_nodes_d
     // Shards 0 and 1 are closed, and shard 3 is pending.
     assert_eq!(create_wallet(&devnet, "new-light", "--light")["shard"], 2);
     create_wallet(&devnet, "new-scan", "--shard 2");
+    let creation = "wallet --dir early create --network net/network.toml --shard 3";
+    assert_error(root, creation, "shard=3 is pending");
     let [new_light, new_scan, light] =
         ["new-light", "new-scan", "light"].map(|name| create_request(&devnet, name));
     pay_and_settle(root, "scan", &new_light, "5 --allow-delay");

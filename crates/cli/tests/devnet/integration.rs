@@ -133,3 +133,16 @@ fn restored_limit_counts_a_payroll_that_a_command_has_extended() {
         &["check_limit_survives_appended_payroll"],
     );
 }
+
+#[test]
+fn light_server_issues_no_invoice_just_after_a_move() {
+    run_client("known_issue_client.py", &["check_server_notices_move"]);
+}
+
+#[test]
+fn refusal_hides_the_amount_of_a_claim_from_a_token_without_read() {
+    run_client(
+        "known_issue_client.py",
+        &["check_refusal_hides_claim_amount"],
+    );
+}

@@ -284,6 +284,14 @@ impl Member<'_> {
         self.devnet
             .run(&format!("devnet fund --dir net --to {request} --amount 10"));
         assert_error(root, "wallet --dir phone balance", "conflicting history");
+        let mut command = crate::support::build_command(root, "--json wallet --dir phone history");
+        let output = command.output().unwrap();
+        let history: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap();
+        assert!(!output.status.success() && history["error_code"] == "history_conflict");
+        assert!(
+            history["unverified_payments"][0]["id"].is_string(),
+            "{history}"
+        );
     }
 
     fn recover_payment_with_wrong_tag(&self) {

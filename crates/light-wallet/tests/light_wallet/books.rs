@@ -122,3 +122,32 @@ async fn balance_equals_the_statement_after_an_interrupted_recovery() {
     let balance = phone.get_balance().await.unwrap().private;
     assert_eq!(statement.unwrap().closing_balance, Some(balance));
 }
+
+/// The first sale is in transit while the reader gets the second.
+#[tokio::test(start_paused = true)]
+async fn cursor_of_the_sales_skips_no_late_sale() {
+    let world = World::start().await;
+    let shop = world.create_wallet().await;
+    let request = shop.issue_request(RequestKind::Standing).await;
+    let other_request = shop.issue_request(RequestKind::Standing).await;
+    world.cut_off_chains(&[ChainId::Root]);
+    world.save_income(REMOTE_SHARD, &request, 5);
+    world.wait_for_epochs(2).await;
+    world.save_income(HOME_SHARD, &other_request, 7);
+    let read_page = async |after| {
+        shop.sync().await.unwrap();
+        let sales = shop.sales();
+        let page = sales.list_sales(SalesScope::default(), after, 10).await;
+        page.unwrap()
+    };
+    let [first] = &read_page(None).await[..] else {
+        panic!("the shop must have only the later sale");
+    };
+    world.cut_off_chains(&[]);
+    world.wait_for_epochs(4).await;
+    let [late] = &read_page(Some(first.receipt)).await[..] else {
+        panic!("the cursor has skipped a sale");
+    };
+    assert!(late.amount.0 == 5 && late.timestamp_ms < first.timestamp_ms);
+    assert!(read_page(Some(late.receipt)).await.is_empty());
+}

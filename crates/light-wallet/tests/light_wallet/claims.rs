@@ -550,3 +550,21 @@ async fn redeemed_code_is_no_sale_but_a_payment_with_its_memo_is() {
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn move_reports_the_open_codes_and_the_tills_that_it_leaves() {
+    let (world, issuer) = start_issuer(3).await;
+    let member = world.create_wallet().await;
+    (redeem_code(&member, &fetch_code(&issuer, 0).await).await).unwrap();
+    let (tills, options) = (issuer.tills(), PaymentOptions::default());
+    let names = ["front", "sold"].map(|name| name.parse().unwrap());
+    for name in &names {
+        tills.add_till(name, &options).await.unwrap();
+    }
+    tills.retire_till(&names[1], &options).await.unwrap();
+    let successor = world.create_wallet_of_kind(WalletKind::Scan).await;
+    start_move(&issuer, &successor).await;
+    let report = continue_move(&issuer, &successor).await;
+    assert_eq!(report.open_claim_count, 2);
+    assert_eq!(report.active_tills, ["front"]);
+}

@@ -132,6 +132,8 @@ async fn undone_payment_ends_all_answers_in_every_later_process() {
             assert_conflict(wallet.disclose_payment(&payment.id, None).await);
             assert_conflict(wallet.pay(&payment, &options).await);
             assert_conflict(wallet.sync().await);
+            let entries = wallet.list_unverified_payments().await.unwrap();
+            assert_eq!(entries.last().unwrap().id, "wage");
         }
 
         scenario.world.set_all_faults(None);

@@ -107,9 +107,9 @@ async fn wallet_without_a_gateway_still_gives_its_address() {
     }
 }
 
-/// A sync before each sale would multiply the gateways' cost of a payment, and show its time.
+/// The web wallet does not probe its head before each sale, which gateways could not answer at the peak.
 ///
-/// Trigger: A light wallet moves while its server or web app runs on another device.
+/// Trigger: A light wallet moves while its web app is open on another device.
 /// Effect: Until its next sync, within 60 epochs, that device still issues invoices for new sales.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the running copy has issued an invoice")]

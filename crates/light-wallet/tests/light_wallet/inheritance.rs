@@ -465,7 +465,8 @@ async fn move_hands_over_the_id_of_a_payment_that_wins_its_only_note() {
     };
     let moves = old.moves();
     let (report, ()) = tokio::join!(moves.continue_move(&new, &move_options), pay_during_proof);
-    assert_eq!(report.unwrap().moved.0, 0);
+    // The old wallet returns only what is left of the fee that the successor has supplied.
+    assert_eq!(report.unwrap().moved.0, 1);
     assert_eq!(
         try_payment(&new, "rent", &world.create_payee(HOME_SHARD)).await,
         "inherited_id"
@@ -476,44 +477,111 @@ async fn move_hands_over_the_id_of_a_payment_that_wins_its_only_note() {
 #[tokio::test(start_paused = true)]
 async fn wallets_of_a_move_without_a_fee_pay_an_id_once() {
     let world = World::start().await;
-    let (old, new) = (
-        world.create_wallet().await,
-        world.create_funded_wallet(100).await,
-    );
+    let (old, new) = (world.create_wallet().await, world.create_wallet().await);
     let (request, member) = (
         old.issue_request(RequestKind::Standing).await,
         world.create_payee(HOME_SHARD),
     );
     start_move(&old, &new).await;
-    assert!(!continue_move(&old, &new).await.has_moved);
-    assert_eq!(try_payment(&new, "rent", &member).await, "settled");
+    let report = continue_move(&old, &new).await;
+    assert!(!report.has_moved && !report.has_incomplete_move);
+    (world.pay_request(&new.issue_request(RequestKind::Standing).await, 100)).await;
     world.pay_request(&request, 100).await;
-    let result = try_payment(&old, "rent", &member).await;
-    assert_ne!(result, "settled", "both wallets have paid the id");
-    assert_eq!(result, "wallet_moved");
+    assert_eq!(try_payment(&old, "rent", &member).await, "wallet_moved");
+    let old_copy = restore_device(&old).await;
+    assert_eq!(try_payment(&old_copy, "rent", &member).await, "settled");
+    assert_eq!(try_payment(&new, "rent", &member).await, "move_incomplete");
     assert!(continue_move(&old, &new).await.moved.0 > 90);
+    assert_eq!(try_payment(&new, "rent", &member).await, "inherited_id");
 }
 
-/// Only a transaction tells the old wallet's copies of a move, so `move` fails without a fee.
-///
-/// Trigger: A `move` fails because the old wallet has no money beyond a fee, and another copy of it then spends new income.
-/// Effect: That copy and the new wallet are independent, so each pays the same id.
+/// Only a transaction tells the old wallet's copies of a move, so the successor supplies its fee.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "both wallets have paid the id")]
 async fn other_copy_of_a_move_without_a_fee_pays_no_id_of_the_successor() {
+    for kind in KINDS {
+        let world = World::start().await;
+        let (old, new) = (
+            world.create_wallet_of_kind(kind).await,
+            world.create_funded_wallet(100).await,
+        );
+        let request = old.issue_request(RequestKind::Standing).await;
+        let member = world.create_payee(HOME_SHARD);
+        start_move(&old, &new).await;
+        let report = continue_move(&old, &new).await;
+        assert_eq!(try_payment(&new, "rent", &member).await, "settled");
+        assert_eq!(try_payment(&new, "gift", &request).await, "settled");
+        assert_eq!(try_payment(&new, "second gift", &request).await, "settled");
+        let result = try_payment(&restore_device(&old).await, "rent", &member).await;
+        assert_ne!(result, "settled", "both wallets have paid the id");
+        assert_eq!((result.as_str(), report.has_moved), ("wallet_moved", true));
+        // The move has cost four fees. Its money is no sale, and the successor is no payer.
+        assert_eq!(fetch_balance(&new).await, 100 - 4 * FEE - 3 * (5 + FEE));
+        assert_eq!(report.payers.len(), 1);
+        old.sync().await.unwrap();
+        let statement = old.sales().build_statement(Default::default()).await;
+        assert_eq!(statement.unwrap().totals.sale_count, 2);
+    }
+}
+
+/// A thief takes the fee before the move can spend it.
+#[tokio::test(start_paused = true)]
+async fn successor_supplies_the_fee_of_a_move_once() {
     let world = World::start().await;
-    let (old, new) = (
-        world.create_wallet().await,
-        world.create_funded_wallet(100).await,
-    );
-    let request = old.issue_request(RequestKind::Standing).await;
-    let member = world.create_payee(HOME_SHARD);
+    let old = world.create_wallet_of_kind(WalletKind::Scan).await;
+    let (thief, new) = (old.copy_database(), world.create_funded_wallet(100).await);
     start_move(&old, &new).await;
+    let (old_process, new_process) = (old.open_again(), new.open_again());
+    let wait_until_stored = async {
+        while new.list_payments().await.unwrap().len() == 1 {
+            tokio::time::sleep(EPOCH / 100).await;
+        }
+    };
+    tokio::select! {
+        _ = continue_move(&old_process, &new_process) => panic!("the move was not killed"),
+        () = wait_until_stored => {}
+    }
+    drop((old_process, new_process));
+    new.sync().await.unwrap();
+    world.wait_for_epochs(3).await;
+    assert_eq!(
+        thief.pay_member("theft", HOME_SHARD, 1).await,
+        PaymentStatus::Settled
+    );
+    assert!(!continue_move(&old, &new).await.has_moved);
+    assert!(
+        !continue_move(&old, &restore_device(&new).await)
+            .await
+            .has_moved
+    );
+    let (copy, member) = (restore_device(&new).await, world.create_payee(HOME_SHARD));
+    let mut history = copy.read_history().await;
+    history.retain(|line| line.starts_with("outgoing"));
+    assert_eq!(history, ["outgoing private 2 settled"]);
+    for device in [&new, &copy] {
+        assert_eq!(
+            try_payment(device, "rent", &member).await,
+            "move_incomplete"
+        );
+    }
+}
+
+/// A light device whose notes suffice pays without a sync, so it does not see the forwarded money.
+#[tokio::test(start_paused = true)]
+async fn funded_device_of_a_light_successor_pays_no_id_during_an_interrupted_move() {
+    let world = World::start().await;
+    let old = world.create_funded_wallet_of(WalletKind::Scan, 100).await;
+    let new = world.create_funded_wallet(100).await;
+    let (tablet, member) = (new.copy_database(), world.create_payee(HOME_SHARD));
+    assert_eq!(try_payment(&old, "rent", &member).await, "settled");
+    interrupt_move(&old, &new).await;
+    assert_eq!(
+        try_payment(&tablet, "rent", &member).await,
+        "move_incomplete"
+    );
     continue_move(&old, &new).await;
-    assert_eq!(try_payment(&new, "rent", &member).await, "settled");
-    world.pay_request(&request, 100).await;
-    let result = try_payment(&restore_device(&old).await, "rent", &member).await;
-    assert_ne!(result, "settled", "both wallets have paid the id");
+    tablet.sync().await.unwrap();
+    assert_eq!(try_payment(&tablet, "rent", &member).await, "inherited_id");
+    assert_eq!(try_payment(&tablet, "taxi", &member).await, "settled");
 }
 
 #[tokio::test(start_paused = true)]

@@ -2,12 +2,12 @@
 
 use shardnote_protocol::{keys::WalletKind, request::PaymentUri};
 use shardnote_wallet_core::{
-    Employee, NamedWages, PaymentOptions, PayrollControl, PayrollPlan, Wage,
+    Employee, NamedWages, PaymentOptions, PayrollControl, PayrollPlan, Wage, WaitTarget,
 };
 
 use crate::{
-    harness::{Device, World},
-    moves::{continue_move, start_move},
+    harness::{Device, HOME_SHARD, REMOTE_SHARD, World, build_options},
+    moves::{continue_move, restore_device, start_move, try_payment},
 };
 
 async fn plan_payroll(employer: &Device, id: &str, rows: &[(&str, &PaymentUri)]) -> PayrollPlan {
@@ -60,4 +60,46 @@ async fn successor_notices_the_changed_address_of_an_absent_employee() {
     let march = plan_payroll(&new, "2027-03", &[("Cy", &changed), ("Bo", &bo)]).await;
     let result = PayrollControl::default().check_unattended_run(&march, None);
     assert!(result.is_ok(), "a joiner needs an approval");
+}
+
+/// The first wage of each payroll is refunded. With two rows, the old wallet has paid the second.
+#[tokio::test(start_paused = true)]
+async fn successor_refuses_a_refunded_wage_that_it_has_paid_separately() {
+    for row_count in [1, 2] {
+        let (world, options) = (World::start().await, build_options(WaitTarget::Settled));
+        let old = world.create_funded_wallet_of(WalletKind::Scan, 100).await;
+        let new = world.create_wallet_of_kind(WalletKind::Scan).await;
+        let wages = [REMOTE_SHARD, HOME_SHARD].map(|shard| Wage {
+            line_number: 2 - u64::from(shard.0),
+            payee: world.create_payee(shard),
+            amount: 5,
+            memo: Default::default(),
+        });
+        let id = || "january".parse().ok();
+        world.start_refunds(REMOTE_SHARD).await;
+        let plan = (old.plan_payroll(id(), wages[..row_count].to_vec(), &options)).await;
+        old.run_payroll(&plan.unwrap(), &options).await.unwrap();
+        world.cut_off_chains(&[]);
+        world.wait_for_epochs(6).await;
+        start_move(&old, &new).await;
+        assert_eq!(continue_move(&old, &new).await.unpaid_wages.len(), 1);
+        let plan_rest = async |device: &Device| {
+            let plan = device.plan_payroll(id(), wages[..1].to_vec(), &options);
+            plan.await
+                .map(|plan| plan.due_count)
+                .map_err(|error| error.code())
+        };
+        assert_eq!(plan_rest(&new).await, Ok(1));
+        assert_eq!(
+            try_payment(&new, "by hand", &wages[0].payee).await,
+            "settled"
+        );
+        for device in [&new, &restore_device(&new).await] {
+            assert_eq!(
+                plan_rest(device).await,
+                Err("wage_paid_separately"),
+                "{row_count}"
+            );
+        }
+    }
 }

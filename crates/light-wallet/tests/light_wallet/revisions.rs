@@ -3,8 +3,10 @@
 use std::collections::BTreeSet;
 
 use shardnote_light_wallet::ReadMethod;
-use shardnote_protocol::text::Memo;
-use shardnote_wallet_core::{PartSelector, PaymentOptions, Wage, WaitTarget, error::WalletError};
+use shardnote_protocol::{chain::ChainId, text::Memo};
+use shardnote_wallet_core::{
+    PartSelector, PaymentOptions, PaymentStatus, Wage, WaitTarget, error::WalletError,
+};
 
 use crate::harness::{Device, FEE, REMOTE_SHARD, World, build_options};
 
@@ -139,4 +141,32 @@ async fn amendment_that_loses_a_race_has_no_saved_revision() {
     );
     assert!(tablet.is_revision_saved(&winner).await.unwrap());
     assert!(!tablet.is_revision_saved(&loser).await.unwrap());
+}
+
+/// The plan is what a prompt shows, and what a server's limit charges.
+#[tokio::test(start_paused = true)]
+async fn run_pays_no_wage_that_was_refunded_after_its_plan() {
+    let (world, options) = (World::start().await, build_options(WaitTarget::Saved));
+    let employer = world.create_funded_wallet(100).await;
+    let plan_payroll = async || {
+        let wages = crate::moves::build_wages(&world, 1);
+        (employer
+            .plan_payroll("may".parse().ok(), wages, &options)
+            .await)
+            .unwrap()
+    };
+    world.start_refunds(REMOTE_SHARD).await;
+    world.cut_off_chains(&[ChainId::Root, ChainId::Shard(REMOTE_SHARD)]);
+    (employer.run_payroll(&plan_payroll().await, &options).await).unwrap();
+    let plan = plan_payroll().await;
+    assert_eq!(plan.due_count, 0);
+    world.start_refunds(REMOTE_SHARD).await;
+    world.cut_off_chains(&[]);
+    world.wait_for_epochs(6).await;
+    employer.sync().await.unwrap();
+    assert_eq!(employer.read_status("may").await, PaymentStatus::Refunded);
+    employer.run_payroll(&plan, &options).await.unwrap();
+    assert_eq!(employer.read_status("may").await, PaymentStatus::Refunded);
+    drop(plan);
+    assert_eq!(plan_payroll().await.due_count, 1);
 }

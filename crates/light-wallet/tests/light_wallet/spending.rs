@@ -90,6 +90,24 @@ async fn recovery_outlasts_the_download_of_its_proving_key() {
     phone.verify_restore(20 - FEE).await;
 }
 
+#[tokio::test(start_paused = true)]
+async fn only_one_of_two_devices_reports_a_recovered_note() {
+    let (world, options) = (World::start().await, PaymentOptions::default());
+    let phone = world.create_wallet().await;
+    let request = phone.issue_request(Standing).await;
+    world.save_hidden_output(REMOTE_SHARD, request.plan_output(20));
+    world.wait_for_epochs(2).await;
+    let (tablet, days) = (phone.copy_database(), world.day()..=world.day());
+    let results = tokio::join!(
+        phone.recover_notes(days.clone(), &options),
+        tablet.recover_notes(days, &options)
+    );
+    let mut totals = [results.0.unwrap(), results.1.unwrap()]
+        .map(|recovery| (recovery.note_count, recovery.total.0));
+    totals.sort_unstable();
+    assert_eq!(totals, [(0, 0), (1, 20)]);
+}
+
 /// Returns the number of wages that were due.
 async fn run_payroll_through_one_gateway(device: &Device, id: &str, amount: u64) -> Result<usize> {
     let (world, options) = (&device.world, build_options(WaitTarget::Settled));

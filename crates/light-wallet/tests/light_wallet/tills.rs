@@ -296,6 +296,39 @@ async fn no_till_confirms_a_sale_that_its_shop_has_refunded() {
     );
 }
 
+/// Release 0.4.0 reads a block without looking for notices. Its migration leaves these tables empty.
+#[tokio::test(start_paused = true)]
+async fn upgraded_till_finds_a_notice_in_the_blocks_that_it_has_read_before() {
+    let (world, shop, _) = start_shop().await;
+    let (name, options) = ("back".parse().unwrap(), PaymentOptions::default());
+    let tills = shop.tills();
+    let addition = tills.add_till_with_scheme(&name, None, &options).await;
+    let till = (shop.import_till_key(&addition.unwrap().1, ReadMethod::Query)).await;
+    let customer = world.create_funded_wallet(200).await;
+    for id in ["first", "kept", "last"] {
+        let invoice = issue_invoice(&till, id, None).await;
+        let receipt = refunds::pay_payee(&customer, invoice, PRICE, false).await;
+        if id != "kept" {
+            let terms = refunds::build_terms(receipt.unwrap(), PRICE);
+            refunds::pay_refund(&shop, terms).await.unwrap();
+        }
+        world.wait_for_epochs(100).await;
+    }
+    till.sync().await.unwrap();
+    let script =
+        "DELETE FROM refund_notices; DELETE FROM refund_notice_keys; DELETE FROM book_entries";
+    let deletion = (till.context).write_store(move |store| store.sql.run_script(script));
+    deletion.await.unwrap();
+    let till = till.open_again();
+    for (id, expected) in [
+        ("last", Err("sale_returned")),
+        ("kept", Ok(())),
+        ("first", Err("sale_returned")),
+    ] {
+        assert_eq!(confirm_order(&till, id).await, expected, "{id}");
+    }
+}
+
 /// Rule TILL-4.
 #[tokio::test(start_paused = true)]
 async fn key_of_a_till_that_a_recovery_has_undone_is_refused() {

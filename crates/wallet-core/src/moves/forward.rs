@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use shardnote_protocol::text::Memo;
+use shardnote_protocol::{builder::PlannedOutput, text::Memo};
 
 use super::report::is_paid_to;
 use crate::{
@@ -86,7 +86,11 @@ pub(super) async fn forward_money(
         if round_index == MAX_ROUND_COUNT {
             break;
         }
-        let has_paid = forward_balances(wallet, target, balance, &memo, options).await?;
+        let has_paid = is_forwardable(balance, wallet.genesis().fee.0);
+        if has_paid {
+            announce_move(payer, successor, options).await?;
+            forward_balances(wallet, target, balance, &memo, options).await?;
+        }
         if !wait_for_forwarded_money(payer, successor, options).await? && !has_paid {
             break;
         }
@@ -140,21 +144,45 @@ async fn wait_for_forwarded_money(
     Ok(!payments.is_empty())
 }
 
-/// Tells whether `balance` exceeds its fees, so that this or another copy has spent it by now. Paying
-/// everything twice pays nothing twice, so each call draws new ids, which no thief can have cancelled.
+/// A shield that no payment follows would end a wallet without telling its successor.
+fn is_forwardable(balance: Balance, fee: u64) -> bool {
+    balance.private.0 > fee || balance.clear.0 > 2 * fee
+}
+
+/// Rule MOVE-5: a light device whose notes suffice pays without reading the forwarded money. So a light
+/// successor that has money first spends its head for the record of an incomplete move.
+async fn announce_move(payer: &Payer, successor: &Payer, options: &PaymentOptions) -> Result<()> {
+    if !successor.context.account.is_light() {
+        return Ok(());
+    }
+    let predecessor = Predecessor::from_account(&payer.context.account);
+    let record_move = move |store: &Store| {
+        let has_fee = store.compute_balance()?.private >= store.account.genesis.fee;
+        match has_fee {
+            true => store.record_incomplete_move(predecessor),
+            false => Ok(()),
+        }
+    };
+    successor.context.write_store(record_move).await?;
+    let records = Records {
+        count_unsaved: |store| store.count_unsaved_incomplete_moves(),
+        plan_outputs: |store| store.plan_incomplete_outputs(),
+        description: "the new wallet's record of the move",
+    };
+    save_records(successor, records, options).await.map(drop)
+}
+
+/// Returns once this or another copy has spent `balance`. Paying everything twice pays nothing twice, so
+/// each call draws new ids, which no thief can have cancelled.
 async fn forward_balances(
     wallet: &Wallet,
     target: &Successor,
     balance: Balance,
     memo: &Memo,
     options: &PaymentOptions,
-) -> Result<bool> {
+) -> Result<()> {
     let generate_id = || (target.state).generate_payment_id(&wallet.payer().context.account);
     let fee = wallet.genesis().fee.0;
-    // A shield that no payment follows would end this wallet without telling its successor.
-    if balance.private.0 <= fee && balance.clear.0 <= 2 * fee {
-        return Ok(false);
-    }
     if balance.clear.0 > fee {
         if !options.allow_delay {
             let shard = target.state.shard;
@@ -194,12 +222,12 @@ async fn forward_balances(
         pay_and_settle(wallet, request, options).await
     };
     match payment.await {
-        Err(WalletError::InsufficientPrivateFunds { .. }) => Ok(true),
-        result => result.map(|()| true),
+        Err(WalletError::InsufficientPrivateFunds { .. }) => Ok(()),
+        result => result,
     }
 }
 
-async fn pay_and_settle(
+pub(super) async fn pay_and_settle(
     wallet: &Wallet,
     request: PaymentRequest,
     options: &PaymentOptions,
@@ -218,7 +246,7 @@ async fn pay_and_settle(
 }
 
 /// The caller repeats the move, and never the id of one of its payments.
-fn remove_payment_id(error: WalletError) -> WalletError {
+pub(super) fn remove_payment_id(error: WalletError) -> WalletError {
     match error.unfinished_payment() {
         Some(_) => WalletError::TransactionUnsaved {
             detail: format!("the move is incomplete: {error}"),
@@ -227,16 +255,39 @@ fn remove_payment_id(error: WalletError) -> WalletError {
     }
 }
 
+/// What a successor saves in the memos of its own outputs.
+#[derive(Clone, Copy)]
+struct Records {
+    count_unsaved: fn(&Store) -> Result<u64>,
+    /// Returns the outputs of the next transaction.
+    plan_outputs: fn(&Store) -> Result<Vec<PlannedOutput>>,
+    description: &'static str,
+}
+
 /// Saves the inherited digests of `successor` on the ledger. Returns how many its funds do not cover.
 pub(super) async fn save_inherited_ids(successor: &Payer, options: &PaymentOptions) -> Result<u64> {
-    let count_unsaved = || (successor.context).read_store(|store| store.count_unsaved_digests());
+    let records = Records {
+        count_unsaved: |store| store.count_unsaved_digests(),
+        plan_outputs: |store| store.plan_digest_outputs(),
+        description: "the money has moved, but the record of the old wallet's ids",
+    };
+    save_records(successor, records, options).await
+}
+
+/// Returns how many of `records` the funds of `successor` do not cover.
+async fn save_records(
+    successor: &Payer,
+    records: Records,
+    options: &PaymentOptions,
+) -> Result<u64> {
+    let count_unsaved = || successor.context.read_store(records.count_unsaved);
     if count_unsaved().await? == 0 {
         return Ok(0);
     }
     finish_pending_transactions(successor, options).await?;
     let (backend, allow_delay) = (Arc::clone(&successor.backend), options.allow_delay);
     let job: Job = Arc::new(move |store| {
-        let outputs = store.plan_digest_outputs()?;
+        let outputs = (records.plan_outputs)(store)?;
         if outputs.is_empty() {
             return Ok(Step::Skip);
         }
@@ -269,7 +320,8 @@ pub(super) async fn save_inherited_ids(successor: &Payer, options: &PaymentOptio
             Err(WalletError::WaitTimeout { timeout, .. }) => {
                 return Err(WalletError::TransactionUnsaved {
                     detail: format!(
-                        "the money has moved, but the record of the old wallet's ids is still pending after timeout={timeout:?}"
+                        "{} is still pending after timeout={timeout:?}",
+                        records.description
                     ),
                 });
             }

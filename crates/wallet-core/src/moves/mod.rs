@@ -3,6 +3,7 @@
 //! A move has no progress record. Each call compares the two wallets and does what is missing, so it
 //! resumes after a kill and forwards later income. `docs/moving.md` describes it.
 
+mod fee;
 mod forward;
 mod report;
 mod sources;
@@ -188,7 +189,11 @@ impl Moves<'_> {
                 .context()
                 .read_store(move |store| check_successor(store, &fence)))
             .await?;
-            forward::forward_money(self.0, successor_payer, &target, options).await
+            forward::forward_money(self.0, successor_payer, &target, options).await?;
+            if fee::supply_missing_fee(self.0, successor, options).await? {
+                forward::forward_money(self.0, successor_payer, &target, options).await?;
+            }
+            Ok::<_, WalletError>(())
         };
         let result = forwarding.await;
         let is_forwarded = result.is_ok();

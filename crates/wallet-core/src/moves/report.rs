@@ -8,19 +8,19 @@ use shardnote_protocol::{amount::Amount, chain::ShardId, text::PaymentId};
 use super::{IncomeSource, RepaidWage, sources::list_income_sources, wages::list_refunded_wages};
 use crate::{
     account::Account,
-    error::{Result, WalletError},
+    error::Result,
     payment::Payment,
     payroll::UnpaidWage,
     spend::Payer,
     status::{Direction, PaymentStatus},
-    store::{MoveState, Store},
+    store::{MoveState, Predecessor, Store},
 };
 
 /// The result of [`super::Moves::continue_move`]. The fields are the keys of its JSON form.
 #[derive(Clone, PartialEq, Eq, Serialize)]
 pub struct MoveReport {
-    /// Rule MOVE-5: whether the ledger shows the move to every copy of both wallets. Otherwise no fee
-    /// could be paid, and the two are still independent wallets.
+    /// Rule MOVE-5: whether the ledger shows the move to every copy of both wallets. Otherwise neither
+    /// wallet could pay the fee, and their other copies are still independent.
     pub has_moved: bool,
     /// That of the successor.
     pub shard: ShardId,
@@ -37,6 +37,10 @@ pub struct MoveReport {
     pub has_incomplete_move: bool,
     /// The standing requests and addresses whose payers need a new one.
     pub payers: Vec<IncomeSource>,
+    /// The names of the tills that are not retired. They keep paying the old wallet.
+    pub active_tills: Vec<String>,
+    /// The claim codes that nobody has spent. The old mnemonic can still reclaim them.
+    pub open_claim_count: u64,
     /// The payrolls with a refunded or unsent wage. The successor pays the rest under the same id.
     pub unfinished_payrolls: Vec<String>,
     /// The refunded wages whose amount the successor has not paid to their address.
@@ -129,11 +133,9 @@ pub(super) async fn read_report(
     is_inherited: bool,
 ) -> Result<MoveReport> {
     let wages = list_refunded_wages(payer, successor).await?;
-    let read_successor = |store: &Store| {
-        let has_incomplete_move = match store.check_inheritance_complete() {
-            Err(WalletError::MoveIncomplete) => true,
-            result => result.map(|()| false)?,
-        };
+    let predecessor = Predecessor::from_account(&payer.context.account);
+    let read_successor = move |store: &Store| {
+        let has_incomplete_move = store.has_other_incomplete_move(predecessor)?;
         Ok((store.count_unsaved_digests()?, has_incomplete_move))
     };
     let (unsaved_id_count, has_incomplete_move) =
@@ -151,6 +153,11 @@ pub(super) async fn read_report(
             ids_in_transit: list_ids_in_transit(store)?,
             has_incomplete_move,
             payers: list_income_sources(store)?,
+            active_tills: (store.list_tills()?.iter())
+                .filter(|till| till.retirement.is_none())
+                .map(|till| till.name.to_string())
+                .collect(),
+            open_claim_count: store.count_open_claims()?,
             unfinished_payrolls: payroll_ids.iter().map(ToString::to_string).collect(),
             unpaid_wages: wages.unpaid,
             repaid_wages: wages.repaid,

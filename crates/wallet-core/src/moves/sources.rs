@@ -9,7 +9,7 @@ use crate::{
     error::Result,
     payment::{Payee, Payment},
     status::Direction,
-    store::Store,
+    store::{Store, is_move_fee_memo},
 };
 
 /// A reusable address or standing request. The fields are the keys of its JSON form.
@@ -41,6 +41,7 @@ pub(super) fn list_income_sources(store: &Store) -> Result<Vec<IncomeSource>> {
     for payment in store.list_payments()? {
         if let (Direction::Incoming, Some(address)) = (payment.direction, payment.address())
             && !reclamations.contains(&(payment.timestamp_ms, payment.amount))
+            && !is_move_fee_memo(&payment.memo, store.account)
             && store.find_purchase(address.diversifier)?.is_none()
         {
             payments.entry(address.clone()).or_default().push(payment);

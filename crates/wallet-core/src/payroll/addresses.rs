@@ -41,8 +41,8 @@ pub(super) struct PairedWages<'a> {
     pub previous_wages: Vec<Option<&'a EmployeeWage>>,
     /// The wages of the previous payroll without a pair, and the refunded ones that the file withdraws.
     pub missing_wages: Vec<&'a EmployeeWage>,
-    /// That of the previous payroll.
-    pub previous_height: u64,
+    /// Whether [`list_unread_payrolls`] has any.
+    pub has_unknown_leaver: bool,
 }
 
 /// What is known of the whole file before its rows are checked.
@@ -60,7 +60,7 @@ struct AddressChecker<'a> {
     renamed_count: usize,
     /// The result of [`find_unread_height`].
     unread_height: Option<u64>,
-    previous_height: u64,
+    has_unknown_leaver: bool,
     is_history_inherited: bool,
     inherited_addresses: EmployeeAddresses,
 }
@@ -112,7 +112,7 @@ pub(super) fn check_addresses<'a>(
             })
             .count(),
         unread_height: find_unread_height(payrolls, index, paired.wages),
-        previous_height: paired.previous_height,
+        has_unknown_leaver: paired.has_unknown_leaver,
         is_history_inherited,
         inherited_addresses: EmployeeAddresses::read_inherited(store)?,
     };
@@ -166,6 +166,30 @@ fn find_unread_height(
     Some(payroll.height)
 }
 
+/// Returns the last payroll of each address that `wages` lack, and that no file which this directory has
+/// read has paid. Any joiner can be the employee of that address.
+pub(super) fn list_unread_payrolls<'a>(
+    payrolls: &'a [EarlierPayroll],
+    index: &WageIndex,
+    wages: &[EmployeeWage],
+) -> Vec<&'a EarlierPayroll> {
+    let mut checked_addresses: HashSet<&Address> = wages.iter().map(|wage| &wage.address).collect();
+    let is_unread = |&(payroll_index, wage): &(usize, &EarlierWage)| {
+        !payrolls[payroll_index].is_file_known && wage.key.is_unknown()
+    };
+    let mut unread_payrolls = Vec::new();
+    for payroll in (payrolls.iter().rev()).filter(|payroll| !payroll.is_file_known) {
+        let addresses = payroll.wages.iter().map(|wage| &wage.address);
+        let unknown_addresses = addresses.filter(|address| {
+            checked_addresses.insert(address) && index.list_wages(address).iter().all(is_unread)
+        });
+        if unknown_addresses.count() > 0 {
+            unread_payrolls.push(payroll);
+        }
+    }
+    unread_payrolls
+}
+
 impl<'a> AddressChecker<'a> {
     fn check_wage(
         &self,
@@ -212,7 +236,7 @@ impl<'a> AddressChecker<'a> {
             }
             Some(_) => true,
             None => {
-                self.unread_height > Some(self.previous_height)
+                self.has_unknown_leaver
                     || (self.missing_keys.iter()).any(|key| !key.is_comparable(&wage.key))
             }
         };

@@ -1,11 +1,16 @@
 //! Validates and prices a payroll.
 
-use std::{collections::HashMap, sync::Arc, time::Duration};
+use std::{
+    collections::{HashMap, HashSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use shardnote_protocol::{
     amount::Amount,
     builder::PlannedOutput,
     digest::Digest,
+    field::FieldElement,
     request::PaymentUri,
     text::{Memo, PaymentId},
 };
@@ -91,6 +96,8 @@ pub struct PayrollPlan {
     pub recurring_count: usize,
     pub review: PayrollReview,
     pub(super) file: Arc<PayrollFile>,
+    /// The commitments of the refunded wages that are due. The run pays no other wage again.
+    pub(super) retried_commitments: HashSet<FieldElement>,
     /// The part of the caller's timeout that the plan has used.
     pub(super) planning_duration: Duration,
     _lease: Lease,
@@ -226,6 +233,9 @@ pub(crate) async fn plan_payroll(
             quote: Quote::new(transaction_count, fee),
             recurring_count: (review.repetition.as_ref()).map_or(0, |found| found.wage_count),
             review,
+            retried_commitments: (matching.list_due_rows(rows))
+                .filter_map(|(_, refunded_wage)| Some(refunded_wage?.output?.0))
+                .collect(),
             file: Arc::clone(&file),
             planning_duration: Duration::ZERO,
             _lease: lease,

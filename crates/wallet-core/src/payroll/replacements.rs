@@ -79,6 +79,14 @@ struct Replacement<'a> {
     refunded_part_index: Option<u32>,
 }
 
+/// Where a payroll's first run has started.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum RunStart {
+    Height(u64),
+    /// It precedes every payment of this wallet, and any due wage may have been refunded there.
+    Predecessor,
+}
+
 /// One option overrides every refusal, so the error names all payments, the single ones first.
 fn check_replacements(
     store: &Store,
@@ -86,11 +94,13 @@ fn check_replacements(
     rows: &[Row],
     matching: &Matching,
 ) -> Result<()> {
-    let Some(run_height) = store.read_run_height(id)? else {
-        return Ok(());
+    let start = match store.read_run_height(id)? {
+        _ if store.is_payroll_inherited(id)? => RunStart::Predecessor,
+        Some(height) => RunStart::Height(height),
+        None => return Ok(()),
     };
     let payments = store.list_other_payments(id)?;
-    let mut replacements = list_replacements(&payments, run_height, rows, matching);
+    let mut replacements = list_replacements(&payments, start, rows, matching);
     replacements.sort_by_key(|replacement| replacement.payment.is_wage());
     let Some((first, others)) = replacements.split_first() else {
         return Ok(());
@@ -127,12 +137,12 @@ fn describe_replacements(replacements: &[Replacement]) -> String {
 }
 
 /// Finds the payments to each due wage's worker since its refunded attempt, or else since
-/// `run_height`. Two addresses of one worker are unlinkable, so a refunded wage's amount counts too,
+/// `start`. Two addresses of one worker are unlinkable, so a refunded wage's amount counts too,
 /// unless it went to another worker of `rows`, or repeated a refunded wage of another payroll.
 /// A new row is compared like a withdrawn refunded wage with its amount, whose address it may correct.
 fn list_replacements<'a>(
     payments: &'a [Payment],
-    run_height: u64,
+    start: RunStart,
     rows: &[Row],
     matching: &Matching,
 ) -> Vec<Replacement<'a>> {
@@ -161,6 +171,10 @@ fn list_replacements<'a>(
     let withdrawn_wages: HashMap<_, _> = (matching.unmatched.iter())
         .map(|wage| (wage.amount, &wage.payment))
         .collect();
+    let run_height = match start {
+        RunStart::Height(height) => height,
+        RunStart::Predecessor => 0,
+    };
     let mut replacements = Vec::new();
     for ((line_number, output), refunded_wage) in matching.list_due_rows(rows) {
         let refunded_wage = refunded_wage.or(withdrawn_wages.get(&output.value).copied());
@@ -171,6 +185,8 @@ fn list_replacements<'a>(
         if let Some(wage) = refunded_wage {
             candidates.extend(by_address.get(&wage.address()).into_iter().flatten());
             candidates.extend(newest_by_amount.get(&wage.amount));
+        } else if start == RunStart::Predecessor {
+            candidates.extend(newest_by_amount.get(&output.value));
         }
         let (start_height, mut ids) =
             (refunded_wage.map_or(run_height, get_height), HashSet::new());

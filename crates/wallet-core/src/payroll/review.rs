@@ -7,7 +7,7 @@ use shardnote_protocol::amount::Amount;
 use utoipa::ToSchema;
 
 use super::{
-    addresses::{AddressCheck, PairedWages, UncheckedWages, check_addresses},
+    addresses::{AddressCheck, PairedWages, UncheckedWages, check_addresses, list_unread_payrolls},
     comparison::{
         ChangedAddress, EmployeeWage, Outlier, ReviewedWage, is_far_above, merge_wages,
         pair_employees,
@@ -17,7 +17,10 @@ use super::{
     repetition::{Repetition, find_repetition},
     wage_index::WageIndex,
 };
-use crate::{error::Result, store::Store};
+use crate::{
+    error::{Result, UncheckedCause},
+    store::Store,
+};
 
 /// A wage near that of one of the employee's last payrolls is no outlier, so a bonus or a correction
 /// does not make the next regular wage one.
@@ -38,6 +41,8 @@ pub struct PayrollReview {
     pub changed_addresses: Vec<ChangedAddress>,
     /// The wages whose addresses could not be compared, so that `changed_addresses` may lack them.
     pub unchecked: Vec<UncheckedWages>,
+    /// With `earlier_names_unknown`: the payrolls whose files name the former employees, newest first.
+    pub unread_ids: Vec<String>,
     pub outliers: Vec<Outlier>,
     /// A payroll that this one seems to repeat under another id.
     pub repeats_id: Option<String>,
@@ -73,13 +78,14 @@ pub(super) fn review_payroll(
         .map(|(_, wage)| wage)
         .collect();
     let withdrawn_wages = list_withdrawn_wages(own_index.map(|index| &payrolls[index]), &wages);
+    let unread_payrolls = list_unread_payrolls(&payrolls, &index, &wages);
     let paired = PairedWages {
         wages: &wages,
         previous_wages: (pairs.iter())
             .map(|pair| pair.map(|index| &previous_wages[index]))
             .collect(),
         missing_wages: leavers.iter().copied().chain(&withdrawn_wages).collect(),
-        previous_height: previous.map_or(0, |payroll| payroll.height),
+        has_unknown_leaver: !unread_payrolls.is_empty(),
     };
     let checks = check_addresses(store, (file, matching), (&payrolls, &index), &paired)?;
 
@@ -127,6 +133,10 @@ pub(super) fn review_payroll(
                 wage: describe(wage),
                 previous_amount: Amount(amount),
             }));
+    }
+    if unchecked_lines.contains_key(&UncheckedCause::EarlierNamesUnknown) {
+        let ids = unread_payrolls.iter().map(|payroll| payroll.id.to_string());
+        review.unread_ids = ids.collect();
     }
     review.unchecked = (unchecked_lines.into_iter())
         .map(|(cause, lines)| UncheckedWages { cause, lines })

@@ -1,6 +1,6 @@
 //! Saves a plan's revision, pays its due wages, and waits for them.
 
-use std::{collections::HashSet, sync::Arc};
+use std::sync::Arc;
 
 use super::{
     deadline::Deadline,
@@ -69,18 +69,17 @@ async fn pay_due_wages(payer: &Payer, plan: &PayrollPlan, options: &PaymentOptio
     (payer.await_backend(payer.backend.prepare_spend(), options)).await?;
     let (file, amends_revision) = (Arc::clone(&plan.file), plan.amends_revision);
     let repay_refunded = options.repay_refunded;
-    let earlier_refunds = payer.context.write_store(move |store| {
+    let registration = payer.context.write_store(move |store| {
         let (matching, rows) = (Matching::new(store, &file)?, &file.rows);
         select_revision(store, &file, &matching, amends_revision)?;
         check_earlier_payments(store, rows, &matching, file.is_id_derived, repay_refunded)?;
         store.record_payroll_run(&file.id, &file.digests)?;
         store.update_intent(&file.id, |intent| intent.is_withdrawn = false)?;
-        matching.record_employees(store, &file, true)?;
-        let refunds = matching.list_due_rows(rows).filter_map(|(_, wage)| wage);
-        Ok(HashSet::<_>::from_iter(refunds.map(|wage| wage.output)))
+        matching.record_employees(store, &file, true)
     });
-    // A wage that is refunded during the run would be refunded again, at one more fee.
-    let retried_outputs = earlier_refunds.await?;
+    registration.await?;
+    // The plan has not priced a later refund, so no prompt, limit or approval covers its repayment.
+    let retried_commitments = plan.retried_commitments.clone();
     let (file, saves_revision) = (Arc::clone(&plan.file), plan.saves_revision);
     let read_work = move |store: &Store| {
         let (matching, rows) = (Matching::new(store, &file)?, &file.rows);
@@ -88,8 +87,9 @@ async fn pay_due_wages(payer: &Payer, plan: &PayrollPlan, options: &PaymentOptio
         if file.is_id_derived {
             check_other_payrolls(store, &file.id, rows, &matching)?;
         }
-        let outputs = matching
-            .list_due_outputs(store, rows, |wage| retried_outputs.contains(&wage.output))?;
+        let outputs = matching.list_due_outputs(store, rows, |wage| {
+            (wage.output).is_some_and(|(commitment, _)| retried_commitments.contains(&commitment))
+        })?;
         Ok(PayrollWork {
             id: file.id.clone(),
             // Rule LOCK-12: the plan omits a revision that the wallet cannot pay for.

@@ -21,6 +21,7 @@ pub use self::{
 use crate::{
     error::{Result, WalletError},
     fence::PassedFence,
+    legacy::notices::search_skipped_blocks,
     orders::list_order_sales,
     payment::Payment,
     receipt::ReceiptNumber,
@@ -65,10 +66,16 @@ impl Sales<'_> {
     /// receipt buys once, and if the sale has or may have a refund.
     pub async fn confirm_sale(&self, selector: SaleSelector) -> Result<SaleEntry> {
         let mut fence = self.0.sync_past_fence().await?;
-        if let Some(key) = &self.0.context.account.till_key
-            && key.tag_scheme.is_some()
-        {
-            fence = self.look_up_refund_notice(key, selector.clone()).await?;
+        match &self.0.context.account.till_key {
+            Some(key) if key.tag_scheme.is_some() => {
+                fence = self.look_up_refund_notice(key, selector.clone()).await?;
+            }
+            Some(_) => {
+                let (context, selector) = (&self.0.context, selector.clone());
+                let sale = (context.read_store(move |store| selector.find_sale(store))).await?;
+                search_skipped_blocks(context, sale.height.unwrap_or(0)).await?;
+            }
+            None => {}
         }
         let confirm_sale = move |store: &Store| {
             let sale = selector.find_sale(store)?;
@@ -107,7 +114,8 @@ impl Sales<'_> {
         context.write_store(delete_key).await.map(|()| fence)
     }
 
-    /// Returns the first `max_count` sales of `scope` that follow the sale `after`, by time.
+    /// Returns the first `max_count` sales of `scope` that this directory has stored after the sale `after`,
+    /// in that order. A sale from another shard can follow one with a later time.
     pub async fn list_sales(
         &self,
         scope: SalesScope,

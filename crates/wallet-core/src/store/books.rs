@@ -5,7 +5,7 @@ use std::ops::Range;
 use super::{
     Store,
     claims::is_redemption,
-    predecessors::has_forwarding_label,
+    predecessors::{has_forwarding_label, is_move_fee_memo},
     sql::{Blob, FromSql, Row},
 };
 use crate::{
@@ -51,6 +51,7 @@ fn select_category(account: &Account, payment: &Payment, is_return: bool) -> (Ca
             if payment.kind == PaymentKind::Private
                 && !is_return
                 && !has_forwarding_label(&payment.memo, account)
+                && !is_move_fee_memo(&payment.memo, account)
                 && !is_redemption(account, payment) =>
         {
             (Category::Sale, payment.amount)
@@ -178,8 +179,9 @@ impl Store<'_> {
         )
     }
 
-    /// Returns the first `max_count` sales of `times_ms` by time. They follow the sale `after`,
-    /// and are of one of `till_indexes`, if those are given.
+    /// Returns the first `max_count` sales of `times_ms` in the order in which they were stored, because a
+    /// sale can arrive after one with a later time. They follow the sale `after`, and are of one of
+    /// `till_indexes`, if those are given.
     pub(crate) fn list_booked_sales(
         &self,
         times_ms: Range<u64>,
@@ -191,21 +193,22 @@ impl Store<'_> {
             let indexes = Vec::from_iter(indexes.iter().map(u32::to_string));
             format!("AND till_index IN ({})", indexes.join(","))
         });
-        // The ids order the sales of one block in the same way on every copy.
         let sql = format!(
-            "SELECT payment FROM book_entries JOIN payments USING (sequence)
-             WHERE timestamp_ms >= MAX(?1, ?3) AND timestamp_ms < ?2 AND category = {} {till_condition}
-                 AND (timestamp_ms > ?3 OR substr(payment, 2, 48) > ?4)
-             ORDER BY timestamp_ms, substr(payment, 2, 48) LIMIT ?5",
+            "SELECT payment FROM book_entries NOT INDEXED CROSS JOIN payments USING (sequence)
+             WHERE timestamp_ms >= ?1 AND timestamp_ms < ?2 AND category = {} {till_condition}
+                 AND book_entries.sequence > ?3
+             ORDER BY book_entries.sequence LIMIT ?4",
             Category::Sale as u8
         );
+        let after_sequence = after
+            .map(|sale| self.read_sale_sequence(sale))
+            .transpose()?;
         self.sql.query_rows(
             &sql,
             &[
                 &limit_time(times_ms.start),
                 &limit_time(times_ms.end),
-                &after.map_or(0, |sale| sale.timestamp_ms),
-                &after.map_or(Vec::new(), |sale| sale.id.as_bytes().to_vec()),
+                &after_sequence.unwrap_or(0),
                 &max_count,
             ],
             |row| row.get_blob(0),

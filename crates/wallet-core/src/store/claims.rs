@@ -82,6 +82,21 @@ impl Store<'_> {
         self.sql.has_row(sql, &[&first_id, &last_id])
     }
 
+    pub(crate) fn count_open_claims(&self) -> Result<u64> {
+        let [first_id, last_id] = get_id_range(CLAIM_ID_PREFIX);
+        let codes: Vec<Payment> = self.sql.query_rows(
+            "SELECT payment FROM payments WHERE id IS NOT NULL AND id >= ?1 AND id <= ?2 AND +status = 'settled'",
+            &[&first_id, &last_id],
+            |row| row.get_blob(0),
+        )?;
+        let mut open_count = 0;
+        for address in (codes.iter().filter(|code| code.is_wage())).filter_map(Payment::address) {
+            let state = self.read_claim_spend(address.diversifier)?;
+            open_count += u64::from(matches!(state, SpendState::Unspent));
+        }
+        Ok(open_count)
+    }
+
     /// Records a transaction of the home shard's batch `batch_index`, if its `first_nullifier` is that of
     /// a claim code. `received_total` is what it pays to this wallet.
     pub(crate) fn record_claim_spend(

@@ -21,6 +21,7 @@ impl Store<'_> {
     }
 
     pub(crate) fn rebuild_derived_rows(&self) -> Result<()> {
+        self.mark_blocks_unsearched()?;
         let mut last_sequence = 0;
         loop {
             let page = self.select_payments(

@@ -127,6 +127,7 @@ impl Store<'_> {
                 digests.insert(compute_id_digest(id));
                 continue;
             }
+            digests.insert(compute_payroll_digest(id, None));
             let is_settled = |wage: &Attempt| {
                 wage.compute_state() == IntentState::Attempted(PaymentStatus::Settled)
             };
@@ -143,9 +144,7 @@ impl Store<'_> {
                 } else {
                     &mut undecided_digests
                 };
-                set.extend(
-                    [None, Some((digest, *count))].map(|wage| compute_payroll_digest(id, wage)),
-                );
+                set.insert(compute_payroll_digest(id, Some((digest, *count))));
                 *count += 1;
             }
         }
@@ -247,13 +246,7 @@ impl Store<'_> {
             &[&((Operation::MAX_OUTPUT_COUNT - keys.len()) * DIGESTS_PER_MEMO)],
             |row| row.get_blob(0),
         )?;
-        let plan_output = |part_index, bytes: &[u8]| PlannedOutput {
-            part_index,
-            memo: Memo::from_bytes(std::array::from_fn(|index| {
-                bytes.get(index).copied().unwrap_or(0)
-            })),
-            ..PlannedOutput::new(self.account.generate_address(), 0, OutputRole::Padding)
-        };
+        let plan_output = |part_index, bytes: &[u8]| self.plan_record_output(part_index, bytes);
         let key_outputs = (keys.iter()).map(|key| plan_output(ORDER_KEY_PART_INDEX, key));
         let digest_outputs = (digests.chunks(DIGESTS_PER_MEMO))
             .map(|digests| plan_output(INHERITANCE_PART_INDEX, digests.as_flattened()));
@@ -265,6 +258,30 @@ impl Store<'_> {
         let outputs =
             (key_outputs.chain(digest_outputs).chain(undecided_outputs)).chain(predecessor_outputs);
         Ok(outputs.take(Operation::MAX_OUTPUT_COUNT).collect())
+    }
+
+    /// Returns the outputs that save only the incomplete predecessors, which may precede the digests.
+    pub(crate) fn plan_incomplete_outputs(&self) -> Result<Vec<PlannedOutput>> {
+        let predecessors = self.list_predecessors(true)?.into_iter();
+        let outputs = (predecessors.filter(|predecessor| !predecessor.is_inherited))
+            .map(|row| self.plan_record_output(PREDECESSOR_PART_INDEX, &row.encode_record()));
+        Ok(outputs.take(Operation::MAX_OUTPUT_COUNT).collect())
+    }
+
+    pub(crate) fn count_unsaved_incomplete_moves(&self) -> Result<u64> {
+        (self.sql).query_total(
+            "SELECT COUNT(*) FROM predecessors WHERE NOT is_saved AND NOT is_inherited",
+        )
+    }
+
+    fn plan_record_output(&self, part_index: u32, bytes: &[u8]) -> PlannedOutput {
+        PlannedOutput {
+            part_index,
+            memo: Memo::from_bytes(std::array::from_fn(|index| {
+                bytes.get(index).copied().unwrap_or(0)
+            })),
+            ..PlannedOutput::new(self.account.generate_address(), 0, OutputRole::Padding)
+        }
     }
 
     /// Records the order key, the digests or the predecessor that `sent`, an output of the wallet's own saved transaction,
@@ -302,10 +319,8 @@ impl Store<'_> {
             return Ok(());
         }
         self.check_not_inherited(compute_id_digest(id))?;
-        match self.check_not_inherited(compute_payroll_digest(id, None)) {
-            Err(WalletError::InheritedId | WalletError::InheritedIdInTransit)
-                if self.read_payroll_state(id, false)?.is_some() => {}
-            result => result?,
+        if self.is_payroll_inherited(id)? && self.read_payroll_state(id, false)?.is_none() {
+            return Err(WalletError::InheritedId);
         }
         self.check_no_successor_pays()
     }
@@ -315,6 +330,11 @@ impl Store<'_> {
         self.check_not_inherited(compute_id_digest(id))?;
         self.check_no_successor_pays()?;
         self.check_inheritance_complete()
+    }
+
+    /// Tells whether a predecessor has left the payroll `id` unfinished.
+    pub(crate) fn is_payroll_inherited(&self, id: &PaymentId) -> Result<bool> {
+        self.is_inherited(compute_payroll_digest(id, None))
     }
 
     /// Fails with the lines of those `rows` that a predecessor's unfinished payroll `id` has paid, or may still.
@@ -327,7 +347,7 @@ impl Store<'_> {
             let digest = compute_payroll_digest(id, wage);
             Ok::<_, WalletError>(self.is_inherited(digest)? || self.is_undecided(digest)?)
         };
-        if !is_refused(None)? {
+        if !self.is_payroll_inherited(id)? {
             return Ok(());
         }
         let (mut line_numbers, mut equal_line_numbers) = (Vec::new(), Vec::new());

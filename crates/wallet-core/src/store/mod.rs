@@ -48,7 +48,7 @@ pub(crate) use self::{
     payroll_files::FileDigests,
     payroll_registrations::{derive_registration_id, format_payroll_id},
     payroll_state::{PayrollHistory, PayrollVersion},
-    predecessors::Predecessor,
+    predecessors::{Predecessor, format_move_fee_memo, is_move_fee_memo},
     successor::Successor,
     wages::match_wages,
 };

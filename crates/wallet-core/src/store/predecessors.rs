@@ -16,6 +16,7 @@ use crate::{
 };
 
 const FORWARDING_MEMO_PREFIX: &str = "From your old wallet ";
+const MOVE_FEE_MEMO_PREFIX: &str = "Fee of your move ";
 
 /// The byte that follows the tag in the record of a predecessor. Release 0.4.0 wrote 0 for an incomplete
 /// one, also after a forged memo, so that value is ignored.
@@ -29,7 +30,7 @@ pub(super) type PredecessorTag = [u8; 4];
 pub(crate) struct Predecessor {
     pub(super) tag: PredecessorTag,
     /// Whether the successor has all its digests.
-    is_inherited: bool,
+    pub(super) is_inherited: bool,
 }
 
 impl Predecessor {
@@ -69,6 +70,13 @@ impl Predecessor {
         Some(memo.parse().expect("61 bytes fit a memo"))
     }
 
+    /// Returns the id under which `successor` pays this wallet the fee of its move.
+    pub fn derive_fee_id(self, successor: &Account, attempt_index: u32) -> PaymentId {
+        let tags = [self.tag, Self::from_account(successor).tag];
+        let id = format!("fee-of-move-{}-{attempt_index}", hex::encode(tags.concat()));
+        id.parse().expect("39 ASCII characters are a payment id")
+    }
+
     fn from_forwarding_memo(memo: &Memo, successor: &Account) -> Option<Self> {
         let predecessor = Self {
             tag: parse_forwarding_tag(memo)?,
@@ -94,6 +102,19 @@ fn format_forwarding_label(tag: PredecessorTag, successor: &Account) -> String {
         hex::encode(tag),
         hex::encode(*mac)
     )
+}
+
+/// Returns the memo with which a successor pays `predecessor` the fee of its move. It only labels that payment.
+pub(crate) fn format_move_fee_memo(predecessor: &Account) -> Memo {
+    let parts = [&predecessor.viewing_key.outgoing_key[..]];
+    let mac = derive_secret::<6>("shardnote 5 move fee memo", &parts);
+    let memo = format!("{MOVE_FEE_MEMO_PREFIX}{}", hex::encode(*mac));
+    memo.parse().expect("29 bytes fit a memo")
+}
+
+pub(crate) fn is_move_fee_memo(memo: &Memo, predecessor: &Account) -> bool {
+    (memo.as_bytes()).starts_with(MOVE_FEE_MEMO_PREFIX.as_bytes())
+        && *memo == format_move_fee_memo(predecessor)
 }
 
 /// Tells whether `memo` is that of forwarded money. A holder of the viewing key can write one, so this
@@ -137,6 +158,21 @@ impl Store<'_> {
     pub(super) fn record_forwarding_memo(&self, memo: &Memo) -> Result<()> {
         Predecessor::from_forwarding_memo(memo, self.account)
             .map_or(Ok(()), |found| self.write_predecessor(found, true))
+    }
+
+    /// Makes this directory refuse ids until the move of `predecessor` has ended, unless it has.
+    pub(crate) fn record_incomplete_move(&self, predecessor: Predecessor) -> Result<()> {
+        let incomplete = Predecessor {
+            is_inherited: false,
+            ..predecessor
+        };
+        self.write_predecessor(incomplete, false)
+    }
+
+    /// Tells whether the move of another wallet than `predecessor` has not ended.
+    pub(crate) fn has_other_incomplete_move(&self, predecessor: Predecessor) -> Result<bool> {
+        let sql = "SELECT 1 FROM predecessors WHERE NOT is_inherited AND tag != ?1";
+        self.sql.has_row(sql, &[&Blob(predecessor.tag)])
     }
 
     pub fn has_predecessor(&self) -> Result<bool> {

@@ -90,6 +90,30 @@ impl Store<'_> {
             .try_for_each(|&key| self.record_refund_notice(key))
     }
 
+    /// Records that a till which scans has not looked for notices in the blocks that it has read.
+    pub(super) fn mark_blocks_unsearched(&self) -> Result<()> {
+        if (self.account.till_key.as_ref()).is_none_or(|key| key.tag_scheme.is_some()) {
+            return Ok(());
+        }
+        self.sql
+            .run_script("DELETE FROM unsearched_notice_blocks")?;
+        let sql = "INSERT INTO unsearched_notice_blocks VALUES (?1)";
+        (self.sql).execute_statement(sql, &[&self.read_cursor()?.height()])
+    }
+
+    /// Returns 0 if the till has searched every block that it has read.
+    pub(crate) fn read_last_unsearched_height(&self) -> Result<u64> {
+        let sql = "SELECT last_height FROM unsearched_notice_blocks";
+        let height = self.sql.query_first_row(sql, &[], |row| row.get(0))?;
+        Ok(height.unwrap_or(0))
+    }
+
+    /// Records that the till has searched every block after `height`.
+    pub(crate) fn lower_unsearched_height(&self, height: u64) -> Result<()> {
+        let sql = "UPDATE unsearched_notice_blocks SET last_height = MIN(last_height, ?1)";
+        self.sql.execute_statement(sql, &[&height])
+    }
+
     /// Makes the syncs of a till that reads by tags look up the notice of the sale with `receipt`.
     pub(crate) fn insert_queried_notice_key(
         &self,

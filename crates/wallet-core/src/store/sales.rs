@@ -83,14 +83,22 @@ impl Store<'_> {
     /// Returns the incoming payment with `receipt`. If a payer has searched for a second one with that
     /// number, every copy returns the earlier one.
     pub fn find_sale(&self, receipt: ReceiptNumber) -> Result<Option<Payment>> {
-        let payments: Vec<Payment> = self.sql.query_rows(
-            "SELECT payment FROM payments INDEXED BY payments_by_receipt
+        Ok(self.select_sale(receipt)?.map(|(_, sale)| sale))
+    }
+
+    pub(super) fn read_sale_sequence(&self, sale: &Payment) -> Result<i64> {
+        let found = self.select_sale(sale.receipt().ok_or(WalletError::UnknownSale)?)?;
+        (found.map(|(sequence, _)| sequence)).ok_or(WalletError::UnknownSale)
+    }
+
+    fn select_sale(&self, receipt: ReceiptNumber) -> Result<Option<(i64, Payment)>> {
+        let payments = self.select_payments(
+            "SELECT sequence, payment FROM payments INDEXED BY payments_by_receipt
              WHERE id IS NULL AND substr(payment, 2, 16) = ?1",
             &[&receipt.to_id_prefix().into_bytes()],
-            |row| row.get_blob(0),
         )?;
-        let sales = (payments.into_iter()).filter(|payment| payment.receipt() == Some(receipt));
-        Ok(sales.min_by_key(|payment| (payment.timestamp_ms, payment.id.clone())))
+        let sales = (payments.into_iter()).filter(|(_, sale)| sale.receipt() == Some(receipt));
+        Ok(sales.min_by_key(|(_, sale)| (sale.timestamp_ms, sale.id.clone())))
     }
 
     /// Returns every attempt to refund the sale with `receipt`, oldest first.

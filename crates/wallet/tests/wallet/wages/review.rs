@@ -246,6 +246,30 @@ async fn another_copy_learns_the_names_from_a_dry_run_and_keeps_them() {
 }
 
 #[tokio::test]
+async fn restored_directory_does_not_call_a_returning_employee_new() {
+    let (harness, employer, staff) = pay_january().await;
+    staff.pay(&employer, "2027-02", JANUARY).await;
+    let march = JANUARY.replace("1/Ana/a/100 ", "");
+    staff.pay(&employer, "2027-03", &march).await;
+    let copy = restore_employer(&harness, "copy").await;
+    staff.plan(&copy, "2027-03", &march).await;
+    let review = async |text: &str| staff.review(&copy, "2027-04", text).await;
+    assert_eq!(review(&march).await, "");
+    let (returned, joined) = (
+        format!("{march} 1/Ana/z/100"),
+        format!("{march} 5/Cy/z/100"),
+    );
+    assert!(review(&returned).await.ends_with("EarlierNamesUnknown:1"));
+    let plan = staff.plan(&copy, "2027-04", &returned).await;
+    assert_eq!(plan.review.unread_ids, ["2027-02"]);
+    drop(plan);
+    // Any file with the absent address names its employee.
+    staff.plan(&copy, "2027-02", JANUARY).await;
+    assert_eq!(review(&returned).await, "address:4");
+    assert_eq!(review(&joined).await, "joiner:4");
+}
+
+#[tokio::test]
 async fn unattended_run_needs_the_control_that_confirms_its_findings() {
     let (_harness, employer, staff) = pay_january().await;
     let other_digest = staff.plan(&employer, "2027-03", JANUARY).await.plan_digest;

@@ -274,6 +274,52 @@ fn migration_exempts_no_payment_after_the_last_judgement() {
     }
 }
 
+/// The fixture's charge of 30.00 and its approval of 60.00 under `open` are at the time 1000.
+#[test]
+fn payment_that_release_0_4_0_has_judged_is_not_charged_again() {
+    use shardnote_wallet::{Direction, Payment, PaymentKind, PaymentStatus};
+    let build_payment = |&(id, amount, timestamp_ms): &(&str, u64, u64)| Payment {
+        id: id.parse().unwrap(),
+        part_index: 0,
+        direction: Direction::Outgoing,
+        kind: PaymentKind::Private,
+        status: PaymentStatus::Settled,
+        amount,
+        fee: 1,
+        payee: None,
+        memo: Default::default(),
+        output: None,
+        seed: None,
+        height: Some(1),
+        timestamp_ms,
+        sealed_epoch: None,
+    };
+    for (payments, expected_total) in [
+        (&[("charged", 3000, 1200), ("open", 6000, 9000)][..], 3000),
+        (&[("charged", 3000, 1200), ("other", 3000, 1300)], 6000),
+        (&[("charged", 3000, 900), ("other", 3000, 1300)], 6000),
+        (&[("other", 3000, 1_000_000)], 6000),
+        (&[("other", 2000, 1200), ("open", 6001, 9000)], 11_001),
+    ] {
+        let root = extract_version_1_fixture();
+        let directory = root.path().join("store");
+        let connection = Connection::open(directory.join("api.sqlite")).unwrap();
+        let sql = format!(
+            "UPDATE charges SET expires_at_ms = 1000 + {WINDOW_MS};
+             UPDATE approvals SET status = 'approved', expires_at_ms = 1000 + {WINDOW_MS}"
+        );
+        connection.execute_batch(&sql).unwrap();
+        Database::open(&directory).unwrap();
+        let history = Vec::from_iter(payments.iter().map(build_payment));
+        for _ in 0..2 {
+            super::lost_charges::insert_charges(&connection, &history).unwrap();
+            let sql = "SELECT sum(amount) FROM charges";
+            let total: i64 = connection.query_row(sql, [], |row| row.get(0)).unwrap();
+            assert_eq!(total, expected_total, "{payments:?}");
+        }
+    }
+}
+
 #[test]
 fn database_of_version_1_opens_whole() {
     let root = extract_version_1_fixture();

@@ -149,7 +149,10 @@ async fn cancel_request(
     Ok(Json(service.wallet.cancel_request(id).await?))
 }
 
-/// Returns up to 1,000 incoming private payments by time, with the till and the order id of each
+/// Returns up to 1,000 incoming private payments, with the till and the order id of each
+///
+/// They are in the order of their arrival in this directory, so `after` skips none. A sale from another
+/// shard can follow one with a later `timestamp_ms`.
 #[utoipa::path(get, path = "/v1/sales", params(SaleQuery), responses((status = 200, body = SalePage)))]
 async fn list_sales(
     State(service): State<Service>,

@@ -174,13 +174,19 @@ async fn fund_claims(
         claims.compare_rows(&plan, read_rows(), &options).await?;
         return Ok(spender.caller.redact_result(summary, &[]));
     }
-    let approved = plan.approve_run(approved_digest)?;
+    plan.check_digest(approved_digest)?;
+    // The review confirms the amount of an earlier row, so the limit must refuse a guess first.
+    let review = plan.approve_run(approved_digest);
+    let deferred_review = match spender.caller.can_read() {
+        true => Ok(review?),
+        false => review,
+    };
     let fees = Amount(summary.redemption_fees.0.saturating_add(summary.fees.0));
     let payees = (body.rows.into_iter()).map(|row| (row.reference, row.amount));
     let spending = describe_spending(&id, summary.due_total, fees, payees);
     let authorization = spender.authorize_spending(async { spending }).await?;
     let options = authorization.guard_options(&options);
-    let funding = claims.fund_codes(approved, read_rows(), &options, drop);
+    let funding = claims.fund_codes(deferred_review?, read_rows(), &options, drop);
     authorization.convert_result(funding.await)?;
     Ok(spender.caller.redact_result(summary, &[]))
 }

@@ -73,7 +73,7 @@ async fn create_request(
     Ok(Json(if body.recover {
         service.wallet.recover_request(terms).await?
     } else if body.new_sale {
-        service.wallet.create_new_sale(terms).await?
+        service.wallet.create_probed_sale(terms).await?
     } else {
         service.wallet.create_request(terms).await?
     }))

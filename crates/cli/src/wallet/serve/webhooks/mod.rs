@@ -5,12 +5,15 @@
 //! 2. The server's database holds the ids of the events that a webhook has stored or that precede it.
 //!    So reading from an earlier position, or from another copy of the wallet, repeats no message.
 //! 3. A message is deleted only after its receiver has answered with 2xx.
-//! 4. Each webhook has its own task and connections, so a slow receiver delays no other.
+//! 4. A process sends no message about a payment until it has had a fence, and has dropped the stored
+//!    messages whose payments the wallet then lacks.
+//! 5. Each webhook has its own task and connections, so a slow receiver delays no other.
 
 mod client;
 mod events;
 mod reader;
 mod store;
+mod undone;
 mod worker;
 
 use shardnote_wallet::{HistoryFeed, Wallet};

@@ -228,6 +228,36 @@ pub(super) fn record_event(
     Ok(query.execute(params![message_id, webhook_id])? > 0)
 }
 
+/// Deletes the message with `message_id`, and makes its event new again.
+pub(super) fn forget_event(
+    connection: &Connection,
+    webhook_id: i64,
+    message_id: &str,
+) -> rusqlite::Result<()> {
+    for sql in [
+        "DELETE FROM messages WHERE webhook_id = ? AND id = ?",
+        "DELETE FROM known_events WHERE webhook_id = ? AND message_id = ?",
+    ] {
+        connection.execute(sql, params![webhook_id, message_id])?;
+    }
+    Ok(())
+}
+
+pub(super) fn list_messages(
+    connection: &Connection,
+    webhook_id: i64,
+) -> rusqlite::Result<Vec<Message>> {
+    let mut query = connection.prepare("SELECT id, body FROM messages WHERE webhook_id = ?")?;
+    query.query_map([webhook_id], read_message)?.collect()
+}
+
+fn read_message(row: &Row) -> rusqlite::Result<Message> {
+    Ok(Message {
+        id: row.get(0)?,
+        body: row.get(1)?,
+    })
+}
+
 pub(super) fn insert_message(
     connection: &Connection,
     webhook_id: i64,
@@ -257,29 +287,28 @@ pub(super) fn delete_expired_messages(
 }
 
 /// Returns new messages in their order, and then those whose backoff has ended. A paused webhook has none.
+/// Unless `includes_payments` is set, it returns only the messages of approvals, which have an expiry.
 pub(super) fn list_due_messages(
     connection: &Connection,
     webhook_id: i64,
     now_ms: i64,
     max_count: usize,
+    includes_payments: bool,
 ) -> rusqlite::Result<Vec<DueMessage>> {
     let mut query = connection.prepare_cached(
         "SELECT id, body, failure_count FROM messages
          WHERE webhook_id = ?1 AND due_at_ms <= ?2 AND (SELECT paused_until_ms FROM webhooks WHERE id = ?1) <= ?2
+             AND (?4 OR expires_at_ms IS NOT NULL)
          ORDER BY due_at_ms, rowid LIMIT ?3",
     )?;
-    let read_message = |row: &Row| {
+    let read_due_message = |row: &Row| {
         Ok(DueMessage {
-            message: Message {
-                id: row.get(0)?,
-                body: row.get(1)?,
-            },
+            message: read_message(row)?,
             failure_count: row.get(2)?,
         })
     };
-    query
-        .query_map([webhook_id, now_ms, max_count as i64], read_message)?
-        .collect()
+    let parameters = params![webhook_id, now_ms, max_count as i64, includes_payments];
+    query.query_map(parameters, read_due_message)?.collect()
 }
 
 pub(super) fn record_attempt(
@@ -340,10 +369,22 @@ mod tests {
             paused_until_ms: 10,
         };
         record_attempt(&connection, 1, &result).unwrap();
-        let count_due = |now_ms| list_due_messages(&connection, 1, now_ms, 8).unwrap().len();
+        let count_due = |now_ms| {
+            list_due_messages(&connection, 1, now_ms, 8, true)
+                .unwrap()
+                .len()
+        };
         assert_eq!([9, 10, 20].map(count_due), [0, 1, 2]);
         retry_webhook(&connection, "shop").unwrap();
         assert_eq!(count_due(0), 2);
+    }
+
+    #[test]
+    fn only_approvals_are_due_before_the_first_fence() {
+        let connection = create_backlog([None, Some(5)]);
+        let messages = list_due_messages(&connection, 1, 0, 8, false).unwrap();
+        let ids = Vec::from_iter(messages.iter().map(|due| due.message.id.as_str()));
+        assert_eq!(ids, ["1"]);
     }
 
     #[test]

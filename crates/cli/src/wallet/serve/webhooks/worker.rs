@@ -16,8 +16,12 @@ use super::{
     client::WebhookClient,
     reader::EventReader,
     store::{self, AttemptResult, DueMessage, MAX_PENDING_COUNT, Webhook},
+    undone::drop_undone_messages,
 };
-use crate::wallet::serve::{database::get_time_ms, error::HttpError, service::Service};
+use crate::wallet::{
+    poller::Condition,
+    serve::{database::get_time_ms, error::HttpError, service::Service},
+};
 
 /// How often the database is read for other processes' changes and for due retries.
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
@@ -32,6 +36,8 @@ struct Worker {
     client: WebhookClient,
     /// `None` until the wallet has synced.
     reader: Option<EventReader>,
+    /// Whether the stored messages were compared with the wallet after a fence.
+    is_backlog_checked: bool,
     attempts: JoinSet<AttemptResult>,
     /// The messages in `attempts`, and those whose results are not yet stored.
     active_message_ids: HashSet<String>,
@@ -75,6 +81,7 @@ async fn run_worker(service: Service, webhook_id: i64) {
         webhook_id,
         client: client.await.expect("reading certificates does not panic"),
         reader: None,
+        is_backlog_checked: false,
         attempts: JoinSet::new(),
         active_message_ids: HashSet::new(),
         results: Vec::new(),
@@ -121,6 +128,7 @@ impl Worker {
             self.active_message_ids.remove(&result.message_id);
         }
         let last_failure = results.last().map(|result| result.failure.clone());
+        let is_backlog_checked = self.is_backlog_checked;
         let state = self.service.database.run_transaction(move |transaction| {
             (results.iter())
                 .try_for_each(|result| store::record_attempt(transaction, webhook_id, result))?;
@@ -129,6 +137,7 @@ impl Worker {
                 webhook_id,
                 get_time_ms(),
                 2 * MAX_ATTEMPT_COUNT,
+                is_backlog_checked,
             )?;
             Ok((
                 store::find_webhook_by_id(transaction, webhook_id)?,
@@ -157,6 +166,12 @@ impl Worker {
             {
                 self.start_attempt(&webhook, due_message);
             }
+        }
+        let condition = self.service.poll_receiver.borrow().condition;
+        if !is_backlog_checked && condition == Condition::Current {
+            drop_undone_messages(&self.service, webhook_id, &webhook.entry.name).await?;
+            self.is_backlog_checked = true;
+            return Ok(Step::Continue);
         }
         self.store_new_messages(&webhook).await
     }

@@ -1,0 +1,44 @@
+//! Rule TILL-8: searches the blocks that a till has scanned with release 0.4.0, which knew no refund notice.
+
+use std::{sync::Arc, time::Duration};
+
+use shardnote_protocol::chain::ChainId;
+
+use crate::{
+    context::Context,
+    error::{GatewayFault, Result},
+    gateways::{Gateway, fail_over},
+};
+
+/// A search starts at a multiple of this, so that no gateway learns the block of a sale.
+const START_HEIGHT_PRECISION: u64 = 256;
+
+/// Records the notices of the unsearched blocks from `sale_height` on. Each block is downloaded once.
+pub(crate) async fn search_skipped_blocks(context: &Context, sale_height: u64) -> Result<()> {
+    let last_height = (context.read_store(|store| store.read_last_unsearched_height())).await?;
+    if last_height == 0 || last_height < sale_height {
+        return Ok(());
+    }
+    let first_height = (sale_height - sale_height % START_HEIGHT_PRECISION).max(1);
+    let (shard, mut height) = (context.shard(), first_height);
+    while height <= last_height {
+        let fetch_blocks = |gateway: Arc<Gateway>| async move {
+            let call = || (gateway.client).get_compact_blocks(shard, height, Duration::ZERO);
+            let segment =
+                (gateway.retry_while_overloaded(call).await?).ok_or(GatewayFault::Withheld {
+                    kind: "block",
+                    height,
+                })?;
+            let segment = segment.verify(context.committees(), ChainId::Shard(shard), height)?;
+            Ok(segment.into_inner().blocks)
+        };
+        let blocks = fail_over(context.gateways.list_by_preference(), fetch_blocks).await?;
+        let last_block = blocks.last().expect("a verified segment has a block");
+        height = last_block.header.height + 1;
+        let search = context.write_store(move |store| {
+            (blocks.iter()).try_for_each(|block| store.find_refund_notices(&block.transactions))
+        });
+        search.await?;
+    }
+    (context.write_store(move |store| store.lower_unsearched_height(first_height - 1))).await
+}
