@@ -689,3 +689,32 @@ async fn device_that_an_earlier_release_has_synced_refuses_an_id_in_transit() {
     let result = try_payment(&device, "rent", &member).await;
     assert_ne!(result, "settled", "the device has paid the id again");
 }
+
+/// The copy has built its payment from a view before the move, as behind a gateway that lags.
+#[tokio::test(start_paused = true)]
+async fn outdated_copy_of_a_scan_successor_pays_no_inherited_id() {
+    let (world, options) = (World::start().await, PaymentOptions::default());
+    let old = world.create_funded_wallet_of(WalletKind::Scan, 100).await;
+    let new = world.create_funded_wallet_of(WalletKind::Scan, 50).await;
+    assert_eq!(
+        old.pay_member("rent", HOME_SHARD, 20).await,
+        PaymentStatus::Settled
+    );
+    // Whichever note the record of the ids spends, it leaves that of the payment.
+    let income = new.read_default_request().await.unwrap().plan_output(10);
+    world.save_transactions([world.build_transaction(HOME_SHARD, vec![income])]);
+    let copy = new.copy_database();
+    copy.sync().await.unwrap();
+    let rent = copy.build_payment("rent", HOME_SHARD, 20);
+    let proven = copy.prove_transaction(&rent, &options).await.unwrap();
+    start_move(&old, &new).await;
+    assert!(continue_move(&old, &new).await.has_moved);
+    (copy.submit_transaction(proven.unwrap(), &options).await).unwrap();
+    world.wait_for_epochs(3).await;
+    copy.sync().await.unwrap();
+    assert_eq!(copy.read_status("rent").await, PaymentStatus::Failed);
+    assert_eq!(
+        copy.pay(&rent, &options).await.unwrap_err().code(),
+        "inherited_id"
+    );
+}

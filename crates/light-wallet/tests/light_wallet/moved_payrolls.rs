@@ -11,11 +11,20 @@ use crate::{
 };
 
 async fn plan_payroll(employer: &Device, id: &str, rows: &[(&str, &PaymentUri)]) -> PayrollPlan {
+    plan_wages(employer, id, rows, 5).await
+}
+
+pub async fn plan_wages(
+    employer: &Device,
+    id: &str,
+    rows: &[(&str, &PaymentUri)],
+    amount: u64,
+) -> PayrollPlan {
     let wages = rows.iter().zip(1..).map(|(&(name, payee), line_number)| {
         let wage = Wage {
             line_number,
             payee: payee.clone(),
-            amount: 5,
+            amount,
             memo: id.parse().unwrap(),
         };
         (
@@ -30,7 +39,7 @@ async fn plan_payroll(employer: &Device, id: &str, rows: &[(&str, &PaymentUri)])
         wages: wages.collect(),
         has_unread_names: false,
     };
-    let options = PaymentOptions::default();
+    let options = build_options(WaitTarget::Settled);
     (employer
         .plan_named_payroll(id.parse().ok(), wages, &options)
         .await)

@@ -353,3 +353,33 @@ async fn refund_without_a_key_repeats_an_undelivered_one_that_has_a_key() {
         assert_eq!(fetch_returned(&shop, receipt).await, 3);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn undelivered_refund_can_go_to_another_address_without_a_key() {
+    let world = World::start().await;
+    let shop = create_shop(&world, WalletKind::Scan, HOME_SHARD).await;
+    let customer = world.create_funded_wallet(FUNDS).await;
+    let receipt = buy_item(&customer, &shop).await;
+    let refund_sale = async |device: &Device, shard| {
+        let terms = RefundTerms {
+            payee: Some(world.create_payee(shard)),
+            ..build_terms(receipt, 10)
+        };
+        pay_refund(device, terms).await
+    };
+    world.start_refunds(REMOTE_SHARD).await;
+    assert_eq!(
+        refund_sale(&shop, REMOTE_SHARD).await,
+        Ok(PaymentStatus::Refunded)
+    );
+    let copy = shop.copy_database();
+    for device in [&shop, &copy, &shop] {
+        assert_eq!(
+            refund_sale(device, HOME_SHARD).await,
+            Ok(PaymentStatus::Settled)
+        );
+    }
+    let sale = shop.sales().get_sale(SaleSelector::Receipt(receipt)).await;
+    let sale = sale.unwrap();
+    assert_eq!((sale.returned, sale.refunds.len()), (Some(Amount(10)), 2));
+}

@@ -5,10 +5,14 @@ use std::collections::BTreeSet;
 use shardnote_light_wallet::ReadMethod;
 use shardnote_protocol::{chain::ChainId, text::Memo};
 use shardnote_wallet_core::{
-    PartSelector, PaymentOptions, PaymentStatus, Wage, WaitTarget, error::WalletError,
+    PartSelector, PaymentOptions, PaymentStatus, PayrollControl, Wage, WaitTarget,
+    error::WalletError,
 };
 
-use crate::harness::{Device, FEE, REMOTE_SHARD, World, build_options};
+use crate::{
+    harness::{Device, FEE, HOME_SHARD, REMOTE_SHARD, World, build_options},
+    moved_payrolls::plan_wages,
+};
 
 const ID: &str = "January";
 
@@ -169,4 +173,32 @@ async fn run_pays_no_wage_that_was_refunded_after_its_plan() {
     assert_eq!(employer.read_status("may").await, PaymentStatus::Refunded);
     drop(plan);
     assert_eq!(plan_payroll().await.due_count, 1);
+}
+
+/// The run that saved January has not confirmed the address against February's.
+#[tokio::test(start_paused = true)]
+async fn refunded_wage_needs_an_approval_after_its_employee_has_changed_the_address() {
+    let (world, options) = (World::start().await, build_options(WaitTarget::Settled));
+    let employer = world.create_funded_wallet(100).await;
+    let [former, current] = [REMOTE_SHARD, HOME_SHARD].map(|shard| world.create_payee(shard));
+    let check_january = async |device: &Device| {
+        let plan = plan_wages(device, "2027-01", &[("Ana", &former)], 5).await;
+        let result = PayrollControl::default().check_unattended_run(&plan, None);
+        result.map_err(|error| error.code())
+    };
+    world.start_refunds(REMOTE_SHARD).await;
+    let january = plan_wages(&employer, "2027-01", &[("Ana", &former)], 5).await;
+    employer.run_payroll(&january, &options).await.unwrap();
+    drop(january);
+    world.cut_off_chains(&[]);
+    world.wait_for_epochs(6).await;
+    assert_eq!(check_january(&employer).await, Ok(()));
+    let copy = employer.copy_database();
+    let february = plan_wages(&employer, "2027-02", &[("Ana", &current)], 6).await;
+    employer.run_payroll(&february, &options).await.unwrap();
+    drop(february);
+    // The copy has not read February's file.
+    for device in [&employer, &copy] {
+        assert_eq!(check_january(device).await, Err("review_required"));
+    }
 }

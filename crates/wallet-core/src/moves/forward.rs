@@ -1,6 +1,6 @@
 //! The transactions of a move.
 
-use std::sync::Arc;
+use std::{num::NonZeroUsize, sync::Arc};
 
 use shardnote_protocol::{builder::PlannedOutput, text::Memo};
 
@@ -15,7 +15,7 @@ use crate::{
         generate_payment_id,
     },
     spend::{
-        ConflictCounter, Payer, PaymentOptions, Transfer, TransferAmount, WaitTarget,
+        ConflictCounter, Payer, PaymentOptions, Sweeper, Transfer, TransferAmount, WaitTarget,
         finish_pending_transactions, wait_for_payment, wait_until_saved,
     },
     status::PaymentStatus,
@@ -79,7 +79,7 @@ pub(super) async fn forward_money(
             .write_store(move |store| store.replace_inheritance(&inheritance, state, &fence)))
         .await?;
         if let Some(refusal) = refusal {
-            complete_inheritance(payer, successor).await?;
+            complete_inheritance(payer, successor, options).await?;
             save_inherited_ids(successor, options).await?;
             return Err(refusal);
         }
@@ -112,14 +112,34 @@ fn check_target(store: &Store, state: MoveState) -> Result<()> {
 
 /// Rule MOVE-5: records in `successor` that it has all ids of `payer`, and tells whether it has. That
 /// needs a saved transaction of a move, without which other copies of `payer` can still pay.
-pub(super) async fn complete_inheritance(payer: &Payer, successor: &Payer) -> Result<bool> {
+pub(super) async fn complete_inheritance(
+    payer: &Payer,
+    successor: &Payer,
+    options: &PaymentOptions,
+) -> Result<bool> {
     let payments = (payer.context).read_store(|store| store.list_move_payments());
     if payments.await?.is_empty() {
         return Ok(false);
     }
     let predecessor = Predecessor::from_account(&payer.context.account);
+    let has_ended = (successor.context).read_store(move |store| store.has_move_ended(predecessor));
+    if !has_ended.await? && !successor.context.account.is_light() {
+        spend_earlier_notes(successor, options).await?;
+    }
     let write = move |store: &Store| store.write_predecessor(predecessor, false);
     successor.context.write_store(write).await.map(|()| true)
+}
+
+/// Rule MOVE-5: a copy of a scan wallet pays without a fence, and no lock stands for an inherited id. So the
+/// successor merges its notes, and whatever a copy builds from a view before the move conflicts. The
+/// record of the ids spends the last note.
+async fn spend_earlier_notes(successor: &Payer, options: &PaymentOptions) -> Result<()> {
+    sync_past_fence(successor, options).await?;
+    let sweeper = Sweeper(successor);
+    if sweeper.count_notes().await? > 1 {
+        sweeper.sweep_notes(NonZeroUsize::MIN, options).await?;
+    }
+    Ok(())
 }
 
 /// Waits for the payments to `successor` that an interrupted call has left in transit, and tells whether

@@ -213,7 +213,7 @@ impl Moves<'_> {
             .context()
             .write_store(move |store| employees.write_inherited(store)))
         .await?;
-        let is_inherited = forward::complete_inheritance(payer, successor_payer).await?;
+        let is_inherited = forward::complete_inheritance(payer, successor_payer, options).await?;
         forward::save_inherited_ids(successor_payer, options).await?;
         report::read_report(payer, successor_payer, is_inherited).await
     }

@@ -2,9 +2,13 @@
 
 use shardnote_protocol::amount::Amount;
 
-use super::{plan::PayrollPlan, repetition::Repetition, review::PayrollReview};
+use super::{
+    plan::PayrollPlan,
+    repetition::Repetition,
+    review::{LaterCause, PayrollReview},
+};
 use crate::{
-    error::{Result, ReviewCause, WalletError},
+    error::{Result, ReviewCause, UncheckedCause, WalletError},
     revision::PlanDigest,
 };
 
@@ -34,18 +38,28 @@ impl PayrollControl {
     /// Also fails if `plan` has a finding that no stated fact confirms. `doubtful_line_number` is the
     /// first line of its file whose text may change what the amounts mean.
     ///
-    /// A saved revision was confirmed by the run that saved it, so its repetition needs no control.
+    /// A saved revision was confirmed by the run that saved it, so its repetition needs a control only for
+    /// an address that a later payroll has replaced, or may have.
     pub fn check_unattended_run(
         &self,
         plan: &PayrollPlan,
         doubtful_line_number: Option<u64>,
     ) -> Result<()> {
         self.check_plan(plan)?;
-        if self.approved_digest.is_some()
-            || !plan.saves_revision
-            || plan.due_count == 0 && plan.amends_revision.is_none()
-        {
+        if self.approved_digest.is_some() || plan.due_count == 0 && plan.amends_revision.is_none() {
             return Ok(());
+        }
+        if !plan.saves_revision {
+            let Some((line_number, cause)) = plan.review.later_finding else {
+                return Ok(());
+            };
+            let cause = match cause {
+                LaterCause::ChangedAddress => ReviewCause::ChangedAddress,
+                LaterCause::UnreadFile => {
+                    ReviewCause::Unchecked(UncheckedCause::EarlierNamesUnknown)
+                }
+            };
+            return Err(WalletError::ReviewRequired { line_number, cause });
         }
         if let Some((line_number, cause)) = find_review_cause(&plan.review) {
             return Err(WalletError::ReviewRequired { line_number, cause });

@@ -7,7 +7,10 @@ use shardnote_protocol::amount::Amount;
 use utoipa::ToSchema;
 
 use super::{
-    addresses::{AddressCheck, PairedWages, UncheckedWages, check_addresses, list_unread_payrolls},
+    addresses::{
+        AddressCheck, PairedWages, UncheckedWages, check_addresses, find_unread_height,
+        list_unread_payrolls,
+    },
     comparison::{
         ChangedAddress, EmployeeWage, Outlier, ReviewedWage, is_far_above, merge_wages,
         pair_employees,
@@ -48,6 +51,16 @@ pub struct PayrollReview {
     pub repeats_id: Option<String>,
     #[serde(skip)]
     pub(super) repetition: Option<Repetition>,
+    /// The line and the cause of the first finding that is newer than the payroll's saved revision.
+    #[serde(skip)]
+    pub(super) later_finding: Option<(u64, LaterCause)>,
+}
+
+/// What a later payroll has done to the address of a due wage.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum LaterCause {
+    ChangedAddress,
+    UnreadFile,
 }
 
 shardnote_protocol::impl_redacted_debug!(PayrollReview);
@@ -101,9 +114,24 @@ pub(super) fn review_payroll(
     };
     (review.leavers).sort_by_cached_key(|wage| (wage.employee.name.clone(), wage.to.clone()));
     let highest_amount = previous_wages.iter().map(|wage| wage.amount).max();
+    let revision_height = (store.list_revisions(&file.id)?.last()).map(|&(_, height)| height);
+    let confirmed_height = revision_height.or(store.read_run_height(&file.id)?);
+    let unread_height = find_unread_height(&payrolls, &index, &wages);
     let mut unchecked_lines = BTreeMap::<_, Vec<_>>::new();
     for ((wage, pair), check) in wages.iter().zip(&paired.previous_wages).zip(checks) {
         let mut previous_amount = pair.map(|pair| pair.amount);
+        let later_cause = match check {
+            Some(AddressCheck::Changed(newest)) if Some(newest.height) > confirmed_height => {
+                Some(LaterCause::ChangedAddress)
+            }
+            Some(AddressCheck::Unchecked(UncheckedCause::EarlierNamesUnknown))
+                if unread_height > confirmed_height =>
+            {
+                Some(LaterCause::UnreadFile)
+            }
+            _ => None,
+        };
+        review.later_finding = (review.later_finding).or(wage.line_number.zip(later_cause));
         match check {
             None => continue,
             Some(AddressCheck::Current) => {}

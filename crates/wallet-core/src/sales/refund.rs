@@ -48,11 +48,12 @@ pub struct Refund {
 }
 
 /// Returns the id of a refund of `amount` without a key. `equal_refunds` are the sale's live refunds of
-/// that amount under any key, oldest first.
+/// that amount under any key, oldest first. `undelivered_ids` belong to other payees.
 fn select_refund_id(
     receipt: ReceiptNumber,
     amount: u64,
     equal_refunds: &[Payment],
+    undelivered_ids: &[PaymentId],
     confirmed_equal_count: usize,
 ) -> PaymentId {
     if let Some(refund) = equal_refunds.get(confirmed_equal_count) {
@@ -61,6 +62,7 @@ fn select_refund_id(
     let repetitions = (1..).map(|index| RefundKey::Repetition { amount, index });
     (std::iter::once(RefundKey::Amount(amount)).chain(repetitions))
         .map(|key| receipt.derive_refund_id(&key))
+        .filter(|id| !undelivered_ids.contains(id))
         .find(|id| equal_refunds.iter().all(|refund| refund.id != *id))
         .expect("the keys outnumber the refunds")
 }
@@ -96,6 +98,18 @@ pub(super) fn plan_refund(store: &Store, terms: RefundTerms, defers_check: bool)
         return Err(WalletError::EmptyPaymentId);
     }
     let mut equal_refunds = store.list_sale_refunds(receipt)?;
+    // Every copy has these attempts, unlike failed ones, and so selects the same id.
+    let address = match &terms.payee {
+        Some(payee) => Some(payee.address.clone()),
+        None => (store.read_return_request(&sale)?).map(|request| request.address),
+    };
+    let undelivered_ids = Vec::from_iter(
+        (equal_refunds.iter())
+            .filter(|refund| {
+                refund.status == PaymentStatus::Refunded && refund.address() != address.as_ref()
+            })
+            .map(|refund| refund.id.clone()),
+    );
     equal_refunds.retain(|refund| refund.status.is_live() && refund.amount == amount);
     let undelivered =
         match terms.key.is_none() && equal_refunds.len() <= terms.confirmed_equal_count {
@@ -109,7 +123,13 @@ pub(super) fn plan_refund(store: &Store, terms: RefundTerms, defers_check: bool)
             PaymentIdOrigin::Chosen,
         ),
         None => (
-            select_refund_id(receipt, amount, &equal_refunds, terms.confirmed_equal_count),
+            select_refund_id(
+                receipt,
+                amount,
+                &equal_refunds,
+                &undelivered_ids,
+                terms.confirmed_equal_count,
+            ),
             PaymentIdOrigin::Generated,
         ),
     };

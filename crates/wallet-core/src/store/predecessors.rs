@@ -169,6 +169,11 @@ impl Store<'_> {
         self.write_predecessor(incomplete, false)
     }
 
+    pub(crate) fn has_move_ended(&self, predecessor: Predecessor) -> Result<bool> {
+        let sql = "SELECT 1 FROM predecessors WHERE is_inherited AND tag = ?1";
+        self.sql.has_row(sql, &[&Blob(predecessor.tag)])
+    }
+
     /// Tells whether the move of another wallet than `predecessor` has not ended.
     pub(crate) fn has_other_incomplete_move(&self, predecessor: Predecessor) -> Result<bool> {
         let sql = "SELECT 1 FROM predecessors WHERE NOT is_inherited AND tag != ?1";
