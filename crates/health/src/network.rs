@@ -110,6 +110,13 @@ fn add_operator_problem(health: &mut Health, observation: &NetworkObservation) {
         let names = observation.list_failed_operators();
         return health.add_listed_problem(Warning, "operators_unreachable", description, names);
     }
+    if observation.is_cut_off_from_peers() {
+        // It is critical, so that an alert fires if every gateway that runs reports it.
+        let detail = format!(
+            "light wallets need {QUERY_OPERATOR_COUNT} gateway operators, and this gateway reaches no other"
+        );
+        return health.add_problem(Critical, "too_few_operators", detail);
+    }
     let has_entry_gateway = (operators.values().flatten())
         .any(|gateway| observation.serves_tables(gateway) && !gateway.has_problem("too_few_peers"));
     health.add_listed_problem(

@@ -173,6 +173,18 @@ impl NetworkObservation {
         self.observer != Observer::Client && self.operators.is_none()
     }
 
+    /// Whether the observer is a gateway that reaches no other operator of a network that has enough. It
+    /// cannot tell their failure from its own.
+    pub(crate) fn is_cut_off_from_peers(&self) -> bool {
+        let (Observer::Gateway { operator }, Some(operators)) = (&self.observer, &self.operators)
+        else {
+            return false;
+        };
+        operators.len() >= QUERY_OPERATOR_COUNT
+            && (operators.iter())
+                .all(|(name, gateways)| gateways.is_empty() || Some(name) == operator.as_ref())
+    }
+
     /// Whether the observer is a gateway that reaches too few operators, while all that it reaches
     /// serve tables and reach enough.
     pub fn has_failed_peer_links(&self) -> bool {

@@ -9,6 +9,8 @@ use crate::{ChainCondition, Health, LedgerObservation, NetworkObservation};
 /// A sentence counts the shards instead of naming more than this.
 const MAX_NAMED_SHARD_COUNT: usize = 4;
 const PHONE_CLAUSE: &str = "phones cannot see new payments";
+const UNKNOWN_PHONE_CLAUSE: &str =
+    "it is not known whether phones see new payments, because this gateway reaches no other";
 
 /// How a summary is shown.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -108,6 +110,11 @@ pub fn summarize_network(observation: &NetworkObservation, health: &Health) -> S
         let shards = describe_shards(&unfenced_shards);
         clauses.push(format!("members of {shards} cannot confirm payments"));
     }
+    let is_cut_off = observation.is_cut_off_from_peers();
+    if clauses.is_empty() && is_cut_off {
+        let text = format!("you can pay, and {UNKNOWN_PHONE_CLAUSE}");
+        return Summary::new(SummaryLevel::Unknown, text);
+    }
     let is_only_unknown = clauses.len() == 1 && !list_shards(ShardService::Unknown).is_empty();
     let level = match health.is_serving() {
         _ if is_only_unknown => SummaryLevel::Unknown,
@@ -120,7 +127,12 @@ pub fn summarize_network(observation: &NetworkObservation, health: &Health) -> S
         (true, false) if health.is_serving() => "payments work".to_owned(),
         (true, false) => "payments work, but an operator must act".to_owned(),
         (false, lacks_operators) => {
-            clauses.extend(lacks_operators.then(|| PHONE_CLAUSE.to_owned()));
+            let clause = if is_cut_off {
+                UNKNOWN_PHONE_CLAUSE
+            } else {
+                PHONE_CLAUSE
+            };
+            clauses.extend(lacks_operators.then(|| clause.to_owned()));
             clauses.join(", and ")
         }
     };

@@ -378,8 +378,8 @@ fn a_gateway_says_only_what_it_knows_and_blames_no_network_for_its_own_faults() 
         ),
         (
             |network| stop_operators(network, 4),
-            Critical,
-            "You can pay, but phones cannot see new payments",
+            Unknown,
+            "You can pay, and it is not known whether phones see new payments, because this gateway reaches no other",
         ),
         (
             |network| get_ledger(network).root_tip = OLD,

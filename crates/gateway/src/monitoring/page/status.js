@@ -87,7 +87,8 @@ function renderOperators({ operators, problems }) {
   const failedNames = operators.filter((operator) => !operator.is_serving).map((operator) => operator.name);
   const shortage = problems.find((problem) => problem.code === "too_few_operators");
   const level = shortage?.severity ?? (failedNames.length > 0 ? "warning" : "ok");
-  const failureLabel = problems.some((problem) => problem.code === "operators_unreachable") ? "not reached from here" : "not serving";
+  // The gateway names the operators that are down only if it knows that.
+  const failureLabel = !problems.some((problem) => problem.code === "operators_not_serving") ? "not reached from here" : "not serving";
   const failures = failedNames.length > 0 ? `\n${failureLabel}: ${failedNames.join(", ")}` : "";
   setFigure("operators", `${operators.length - failedNames.length} of ${operators.length}`, `serve phones, which need 4${failures}`, level);
 }
