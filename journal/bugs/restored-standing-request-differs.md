@@ -7,5 +7,5 @@
   payments, and a new standing request did not sync.
 - **Fix:** a light wallet syncs before a standing request with a chosen id, which then takes the index that an earlier payment to that id shows.
 - **Tests:** `restored_wallet_repeats_a_paid_standing_request` and `unsynced_device_repeats_a_paid_standing_request`.
-- **Cost:** one sync, and like an invoice with a chosen id the request fails without a fence. `--new-sale` and a generated id need neither, and
-  the web wallet's new payer does not sync. An unpaid request still gets another address, because no ledger shows its index.
+- **Cost:** one sync, and like an invoice with a chosen id the request fails without a fence. `--new-sale` and a generated id need neither. The
+  web wallet [had the same bug](web-payer-code-differs.md). An unpaid request still gets another address, because no ledger shows its index.

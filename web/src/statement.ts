@@ -23,9 +23,9 @@ export async function downloadStatement(): Promise<void> {
     text.balanceChange,
     text.balance,
   ];
-  const rows = (await wallet.listStatement()).map(({ entry, balance }) => [
+  const rows = (await wallet.listStatement()).map(({ entry, balance, isOldWallet }) => [
     formatLocalTime(entry.timestampMs),
-    formatEntryType(entry),
+    isOldWallet ? `${text.oldWallet} · ${formatEntryType(entry)}` : formatEntryType(entry),
     entry.payer
       ? formatPayer(entry.payer)
       : entry.direction === "outgoing"

@@ -60,6 +60,22 @@ test("after a theft the money moves to new words, across a reload, and so does a
     await expect.soft(member.history.filter({ hasText: /Bakery · Old code.*\+20.00/ })).toBeVisible();
   });
 
+  await test.step("the export has the old wallet's payments, and then the new one's", async () => {
+    await member.page.goto(`${devnet.url}#/settings`);
+    const rows = (await member.downloadFile("Export history (CSV)")).trim().split("\r\n");
+    const wages = rows
+      .map((row) => row.split(",").slice(1, 6).join())
+      .filter((row) => row.includes("Bakery"));
+    expect
+      .soft(wages)
+      .toEqual([
+        "Your old wallet · Received,Bakery,Wage,Settled,100.00",
+        "Your old wallet · Received,Bakery,Old code,Settled,20.00",
+        "Received,Bakery,New code,Settled,30.00",
+      ]);
+    expect(rows.at(-1)).toMatch(/,139.96$/);
+  });
+
   await test.step("a locked wallet warns that its removal ends the forwarding", async () => {
     await member.page.reload();
     await member.tapControl("I forgot my passphrase");

@@ -68,6 +68,7 @@ test("the words bring back names, wage codes and sales, and the export adds up i
   await newPhone.tapControl("Get paid");
   await expect(newPhone.page.getByRole("region", { name: "Today's sales" })).toContainText("1 payment5.00");
 
+  const farmCode = await newPhone.createStandingRequest("Farm");
   await newPhone.page.goto(`${devnet.url}#/settings`);
   await newPhone.page.getByRole("combobox").selectOption("简体中文");
   const [header, ...rows] = (await newPhone.downloadFile("导出账单（CSV）")).trim().split("\r\n");
@@ -82,4 +83,11 @@ test("the words bring back names, wage codes and sales, and the export adds up i
   ]);
   const ageHours = (Date.now() - Date.parse(`${rows[0]?.slice(0, 19).replace(" ", "T")}Z`)) / 3_600_000;
   expect(Math.round(-ageHours)).toBe(UTC_OFFSET_HOURS);
+
+  await test.step("a device that has not synced since a payer's first payment shows the same code", async () => {
+    await member.blockSyncs();
+    await devnet.payWage(farmCode, "2", "July");
+    await member.context.unrouteAll();
+    expect(await member.createStandingRequest("Farm")).toBe(farmCode);
+  });
 });

@@ -103,6 +103,13 @@ impl WebWallet {
         Ok(self.context.write_store(write).await?)
     }
 
+    async fn find_payer_uri(&self, name: &PaymentId) -> Result<Option<String>> {
+        let payers = self.context.read_store(list_payers).await?;
+        let name = Some(name.to_string());
+        let payer = payers.into_iter().find(|payer| payer.name == name);
+        Ok(payer.map(|payer| payer.uri))
+    }
+
     async fn count_unsaved_names(&self) -> Result<usize> {
         let read = |store: &Store| Ok(PayerDirectory::read(store)?.count_unsaved_names());
         Ok(self.context.read_store(read).await?)
@@ -170,12 +177,8 @@ impl WebWallet {
     #[wasm_bindgen(js_name = addPayer)]
     pub async fn add_payer(&self, name: &str) -> Result<String> {
         let id: PaymentId = name.trim().parse()?;
-        let payers = self.context.read_store(list_payers).await?;
-        if let Some(payer) = payers
-            .into_iter()
-            .find(|payer| payer.name == Some(id.to_string()))
-        {
-            return Ok(payer.uri);
+        if let Some(uri) = self.find_payer_uri(&id).await? {
+            return Ok(uri);
         }
         let terms = RequestTerms {
             id: id.clone(),
@@ -184,7 +187,11 @@ impl WebWallet {
             memo: None,
             lifetime: None,
         };
-        let uri = self.wallet.create_new_sale(terms).await?.uri;
+        let uri = self.wallet.create_request(terms).await?.uri;
+        // That call has synced, and another device may have saved the name.
+        if let Some(saved_uri) = self.find_payer_uri(&id).await? {
+            return Ok(saved_uri);
+        }
         self.write_payer_name(self.parse_request(&uri)?.address, id)
             .await?;
         Ok(uri)

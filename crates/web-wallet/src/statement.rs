@@ -15,12 +15,15 @@ const COLUMN_COUNT: usize = 9;
 const USER_TEXT_COLUMNS: [usize; 2] = [2, 3];
 
 #[derive(Serialize)]
+#[serde(rename_all = "camelCase")]
 pub struct StatementLine {
     entry: Entry,
+    /// That of the wallet which has the entry.
     balance: SignedAmount,
+    is_old_wallet: bool,
 }
 
-pub fn list_statement(store: &Store) -> Result<Vec<StatementLine>> {
+pub fn list_statement(store: &Store, is_old_wallet: bool) -> Result<Vec<StatementLine>> {
     store.check_restored()?;
     let mut balance = SignedAmount(0);
     let lines = EntryReader::new(store)?
@@ -28,7 +31,11 @@ pub fn list_statement(store: &Store) -> Result<Vec<StatementLine>> {
         .into_iter()
         .map(|entry| {
             balance.0 += entry.change.0;
-            StatementLine { entry, balance }
+            StatementLine {
+                entry,
+                balance,
+                is_old_wallet,
+            }
         });
     Ok(lines.collect())
 }
