@@ -14,7 +14,7 @@ import type { Devnet } from "./devnet";
 
 export const PASSPHRASE = "correct horse";
 const ACTION_TIMEOUT_MS = 120_000;
-const CHROMIUM = process.env.CHROMIUM ?? findCommand("chromium", "chromium-browser");
+export const CHROMIUM = process.env.CHROMIUM ?? findCommand("chromium", "chromium-browser");
 
 export function findCommand(...names: string[]): string {
   return execSync(names.map((name) => `command -v ${name}`).join(" || "), { encoding: "utf8" }).trim();
