@@ -11,8 +11,6 @@ use futures::future::{Either, join_all, select};
 use shardnote_api::ApiError;
 use shardnote_pir::{Exchange, QueryError};
 use shardnote_protocol::{
-    digest::Digest,
-    keys::ViewingKey,
     network::Network,
     operator::{Operator, QUERY_OPERATOR_COUNT},
 };
@@ -20,6 +18,7 @@ use shardnote_wallet_core::{
     backoff::Backoff,
     context::Context,
     error::{GatewayFault, Result, WalletError},
+    gateway_order::sort_operators,
     gateways::{AttemptError, Gateway, fail_over_with_hedge},
 };
 
@@ -67,38 +66,6 @@ pub(crate) struct QueryGroup {
     pub entry: Arc<Gateway>,
     entry_operator: Arc<Operator>,
     peers: [Arc<Operator>; PEER_COUNT],
-}
-
-/// Returns the operators that serve wallets, in an order that only `viewing_key` determines. All
-/// devices of a wallet thus show their connections to the same entry gateway.
-fn sort_operators(network: &Network, viewing_key: &ViewingKey) -> Vec<Operator> {
-    let compute_rank = |name: &[u8]| {
-        Digest::from_value(
-            "shardnote 2 operator order",
-            &(&viewing_key.diversifier_key, name),
-        )
-    };
-    let mut operators = network.operators.clone();
-    operators.retain(|operator| !operator.urls.is_empty());
-    operators.sort_by_cached_key(|operator| compute_rank(&operator.encryption_key.0));
-    for operator in &mut operators {
-        operator
-            .urls
-            .sort_by_cached_key(|url| compute_rank(url.as_bytes()));
-    }
-    operators
-}
-
-/// Returns the gateway URLs of a light wallet in order of preference. URLs may repeat.
-///
-/// The gateways of one operator often fail together, so the first of each precede the second of any.
-pub(crate) fn list_gateway_urls(network: &Network, viewing_key: &ViewingKey) -> Vec<String> {
-    let operators = sort_operators(network, viewing_key).into_iter();
-    let mut urls =
-        Vec::from_iter(operators.flat_map(|operator| operator.urls.into_iter().zip(0..)));
-    urls.sort_by_key(|&(_, rank)| rank);
-    let urls = urls.into_iter().map(|(url, _)| url);
-    urls.chain(network.gateways.iter().cloned()).collect()
 }
 
 /// Fails unless `network` has enough operators for a private query.

@@ -1,7 +1,8 @@
 //! Proofs of one payment, which anyone who has the network file can verify.
 //!
 //! A disclosure holds the address and the seed of one output, which open only that output. A return
-//! address would also open its purchase, so the disclosure of a refund to one holds the note instead.
+//! address would also open its purchase, and that of a claim code would show its redemption. So the
+//! disclosure of a payment to either holds the note instead.
 
 use std::{
     io::{self, Read},
@@ -33,7 +34,7 @@ use crate::{
     payment::{Payee, Payment, derive_payment_id},
     platform::Platform,
     status::PaymentStatus,
-    store::{PartSelector, ShardStatuses},
+    store::{PartSelector, ShardStatuses, parse_claim_page_id},
 };
 
 /// A verifier downloads an aligned run of this many epochs, so a gateway learns only the run.
@@ -59,8 +60,8 @@ pub struct Disclosure {
 pub enum OutputOpening {
     /// The payee, the amount and the memo.
     Ciphertext { address: Address, seed: NoteSeed },
-    /// Rule RETURN-4: only the amount. The ciphertext has the diversifier of the return address, against
-    /// which anyone could test guesses of the purchase.
+    /// Rules RETURN-4 and CLAIM-3: only the amount. The ciphertext has the diversifier, against which
+    /// anyone could test guesses of the purchase, or later nullifiers.
     Note(Note),
 }
 
@@ -143,11 +144,12 @@ pub(crate) async fn disclose_part(
             store.check_current()?;
         }
         let part = part.ok_or(WalletError::UnknownPayment)?;
-        Ok((store.pays_return_address(&part)?, part))
+        let funds_code = parse_claim_page_id(&part.id).is_some();
+        Ok((funds_code || store.pays_return_address(&part)?, part))
     });
-    let (pays_return_address, part) = part.await?;
+    let (is_address_secret, part) = part.await?;
     let mut disclosure = create_disclosure(part.clone())?;
-    if pays_return_address {
+    if is_address_secret {
         // The history lacks the note's `rho`.
         let epoch = fetch_epoch(context, disclosure.epoch).await?;
         let (note, _) = (epoch.outputs.iter().flatten())

@@ -7,7 +7,7 @@ use shardnote_protocol::{
     committee_tracker::CommitteeTracker,
     compact::Checkpoint,
     header::Header,
-    keys::{Mnemonic, SpendingKey, WalletKind, WalletProfile},
+    keys::{Mnemonic, SpendingKey, ViewingKey, WalletKind, WalletProfile},
     network::Network,
     request::{TAG_PERIOD_MS, get_tag_period},
     spend_context::{LeafCounts, SpendContextError, SpendContextRequest},
@@ -20,11 +20,12 @@ use crate::{
     account::{Account, check_shard},
     context::Context,
     error::{GatewayFault, Result, WalletError},
+    gateway_order::{is_entry_operator, list_gateway_urls},
     gateways::{Gateway, Gateways, fail_over},
     headers::find_last_header_before,
     keystore::{EncryptedSecret, KeyDerivation, Secret, ViewOnlyKey},
     platform::Platform,
-    shard_choice::fetch_network_status,
+    shard_choice::{choose_shard, fetch_network_status},
     storage::{Access, Storage},
     store::{Cursor, Identity, ShardStatuses, Store, create_database, open_database},
 };
@@ -34,6 +35,10 @@ pub enum KeySource {
     New {
         kind: WalletKind,
         shard: ShardId,
+    },
+    /// The shard is drawn in proportion to the weights of the current configuration.
+    NewOnRandomShard {
+        kind: WalletKind,
     },
     /// `shard` is required if the mnemonic has no profile, and must otherwise agree with it.
     Mnemonic {
@@ -88,6 +93,7 @@ impl KeySource {
     pub fn resolve_shard(&self) -> Result<ShardId> {
         let (shard, profile) = match self {
             Self::New { shard, .. } => (Some(*shard), None),
+            Self::NewOnRandomShard { .. } => (None, None),
             Self::Mnemonic { mnemonic, shard } => (*shard, mnemonic.decode_profile()),
             Self::ViewOnly(key) => (Some(key.shard), key.profile),
             Self::Till(key) => (Some(key.shard), None),
@@ -102,19 +108,61 @@ impl KeySource {
             (shard, profile_shard) => shard.or(profile_shard).ok_or(WalletError::MissingShard),
         }
     }
+
+    /// Returns the key that orders the gateways of a wallet that reads by tags. A new wallet has no keys
+    /// before a gateway has answered, so it uses a random one.
+    fn derive_order_key(&self) -> Option<ViewingKey> {
+        let is_light = |profile: WalletProfile| profile.kind == WalletKind::Light;
+        let spending_key = match self {
+            Self::New { kind, .. } | Self::NewOnRandomShard { kind } => {
+                (*kind == WalletKind::Light).then(|| SpendingKey::from_seed(&rand::random()))
+            }
+            Self::Mnemonic { mnemonic, .. } => (mnemonic.decode_profile().is_some_and(is_light))
+                .then(|| mnemonic.derive_spending_key()),
+            Self::ViewOnly(key) => {
+                return (key.profile.is_some_and(is_light)).then(|| key.viewing_key.clone());
+            }
+            Self::Till(key) => (key.tag_scheme.is_some()).then(|| key.secret.derive_local_keys()),
+        };
+        Some(spending_key?.viewing_key().clone())
+    }
+}
+
+/// Rule LIGHT-1: draws a mnemonic whose entry operator is that of `gateway`, which already has the
+/// device's IP address. With `N` operators, that takes `N` draws on average and costs `log2(N)` of 192 bits.
+fn generate_mnemonic(network: &Network, profile: WalletProfile, gateway: &Gateway) -> Mnemonic {
+    loop {
+        let mnemonic = Mnemonic::generate_with_profile(profile, &mut rand::rng());
+        if profile.kind == WalletKind::Scan
+            || is_entry_operator(
+                network,
+                mnemonic.derive_spending_key().viewing_key(),
+                gateway,
+            )
+        {
+            return mnemonic;
+        }
+    }
 }
 
 impl WalletDefinition {
     /// Checks the definition, finds the first block and encrypts the secret. It stores nothing.
     pub async fn prepare_wallet(self, passphrase: &str, platform: &Platform) -> Result<NewWallet> {
-        let (network, shard) = (
-            Network::from_toml(&self.network_text)?,
-            self.keys.resolve_shard()?,
-        );
+        let network = Network::from_toml(&self.network_text)?;
         network.check_kind(self.allow_benchmark_network)?;
         let committees = CommitteeTracker::new(network.genesis.clone(), &network.key_changes);
+        let mut gateways = Gateways::new(&network, &committees, platform)?;
+        if platform.gateway_urls.is_empty()
+            && let Some(key) = self.keys.derive_order_key()
+        {
+            gateways.sort_by_urls(&list_gateway_urls(&network, &key));
+        }
+        let shard = match self.keys {
+            KeySource::NewOnRandomShard { .. } => choose_shard(&gateways, &committees).await?,
+            _ => self.keys.resolve_shard()?,
+        };
         let finder = StartFinder {
-            gateways: Gateways::new(&network, &committees, platform)?,
+            gateways,
             committees,
             shard,
         };
@@ -124,8 +172,9 @@ impl WalletDefinition {
         }
         check_shard(&network.genesis, shard)?;
         let (secret, mnemonic, mut cursor) = match self.keys {
-            KeySource::New { kind, .. } => {
-                let cursor = Cursor::from_checkpoint(finder.fetch_checkpoint().await?);
+            KeySource::New { kind, .. } | KeySource::NewOnRandomShard { kind } => {
+                let (checkpoint, gateway) = finder.fetch_checkpoint().await?;
+                let cursor = Cursor::from_checkpoint(checkpoint);
                 // Rule KEY-3: ledger time is at least the genesis timestamp plus the active time.
                 let header = cursor.header.as_ref();
                 let time_ms = header.and_then(Header::ledger_time_ms).unwrap_or_else(|| {
@@ -134,14 +183,12 @@ impl WalletDefinition {
                 });
                 let day = get_tag_period(time_ms);
                 let first_day = u16::try_from(day.saturating_sub(1)).unwrap_or(u16::MAX);
-                let mnemonic = Mnemonic::generate_with_profile(
-                    WalletProfile {
-                        kind,
-                        shard,
-                        first_day,
-                    },
-                    &mut rand::rng(),
-                );
+                let profile = WalletProfile {
+                    kind,
+                    shard,
+                    first_day,
+                };
+                let mnemonic = generate_mnemonic(&network, profile, &gateway);
                 (
                     Secret::from_mnemonic(&mnemonic),
                     Some(mnemonic),
@@ -189,13 +236,14 @@ impl WalletDefinition {
 }
 
 impl StartFinder {
-    async fn fetch_checkpoint(&self) -> Result<Checkpoint> {
+    /// Also returns the gateway that has answered.
+    async fn fetch_checkpoint(&self) -> Result<(Checkpoint, Arc<Gateway>)> {
         let checkpoint = fail_over(self.gateways.list_by_preference(), |gateway| async move {
             let checkpoint = gateway
                 .retry_while_overloaded(|| gateway.client.get_checkpoint(self.shard))
                 .await?;
             checkpoint.verify(&self.committees, self.shard)?;
-            Ok(checkpoint)
+            Ok((checkpoint, gateway))
         });
         match checkpoint.await {
             Err(_) if self.is_shard_pending().await => {
@@ -222,7 +270,7 @@ impl StartFinder {
     /// which transaction has added the till, so it is sent only on a shard with a recovery record.
     async fn check_till_addition(&self, addition: TillAddition) -> Result<()> {
         let (tip, chain) = (
-            self.fetch_checkpoint().await?.proof.header,
+            self.fetch_checkpoint().await?.0.proof.header,
             ChainId::Shard(self.shard),
         );
         if !self.committees.has_record(chain) {
@@ -260,7 +308,7 @@ impl StartFinder {
         if time_ms <= self.committees.genesis().timestamp_ms {
             return Ok(None);
         }
-        let tip = self.fetch_checkpoint().await?.proof.header;
+        let tip = self.fetch_checkpoint().await?.0.proof.header;
         let header =
             &find_last_header_before(&self.gateways, &self.committees, &tip, time_ms).await?;
         let Some((shard, summary)) = header.as_ref().and_then(|header| header.shard_summary())

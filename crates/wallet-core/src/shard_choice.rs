@@ -3,13 +3,12 @@
 use rand::{Rng, seq::IndexedRandom};
 use shardnote_protocol::{
     chain::ShardId, committee_tracker::CommitteeTracker, compact::NetworkStatus, genesis::Genesis,
-    header::ShardStatus, network::Network,
+    header::ShardStatus,
 };
 
 use crate::{
     error::{Result, WalletError},
     gateways::{Gateways, fail_over},
-    platform::Platform,
 };
 
 /// Returns the status of all shards, and makes the genesis of `committees` learn its configurations.
@@ -35,12 +34,13 @@ pub(crate) async fn fetch_network_status(
     .await
 }
 
-/// Draws a shard of `network` that is not pending, with a probability in proportion to its weight.
-pub async fn choose_shard(network: &Network, platform: &Platform) -> Result<ShardId> {
-    let committees = CommitteeTracker::new(network.genesis.clone(), &network.key_changes);
-    let gateways = Gateways::new(network, &committees, platform)?;
-    let status = fetch_network_status(&gateways, &committees).await?;
-    draw_shard(&network.genesis, &status.shards, &mut rand::rng()).ok_or_else(|| {
+/// Draws a shard that is not pending, with a probability in proportion to its weight.
+pub(crate) async fn choose_shard(
+    gateways: &Gateways,
+    committees: &CommitteeTracker,
+) -> Result<ShardId> {
+    let status = fetch_network_status(gateways, committees).await?;
+    draw_shard(committees.genesis(), &status.shards, &mut rand::rng()).ok_or_else(|| {
         WalletError::from_invalid_argument(
             "no shard accepts new members: each has weight=0 or has not started. Try again later, or name a shard",
         )

@@ -13,7 +13,6 @@ mod wallet;
 pub use platform::TokioRuntime;
 pub use prover::ProvingKeyCache;
 pub use shardnote_light_wallet::{ReadMethod, claims, verify_request_tag};
-pub use shardnote_wallet_core::shard_choice::choose_shard;
 pub use shardnote_wallet_core::types::*;
 pub use shardnote_wallet_sqlite::MemoryStorage;
 pub use storage::DirectoryStorage;

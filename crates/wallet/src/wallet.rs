@@ -45,6 +45,8 @@ pub struct WalletSetup {
     pub directory: PathBuf,
     pub network_file: PathBuf,
     pub shard: ShardId,
+    /// A new wallet ignores `shard`, and draws one by the weights of the current configuration.
+    pub has_random_shard: bool,
     pub key_derivation: KeyDerivation,
     /// See rule GEN-2.
     pub allow_benchmark_network: bool,
@@ -108,6 +110,7 @@ impl WalletSetup {
             directory: directory.into(),
             network_file: network_file.into(),
             shard,
+            has_random_shard: false,
             key_derivation: KeyDerivation::Standard,
             allow_benchmark_network: false,
             is_light: false,
@@ -150,17 +153,14 @@ impl Wallet {
         } else {
             WalletKind::Scan
         };
-        Self::initialize(
-            setup,
-            KeySource::New {
+        let keys = match setup.has_random_shard {
+            true => KeySource::NewOnRandomShard { kind },
+            false => KeySource::New {
                 kind,
                 shard: setup.shard,
             },
-            passphrase,
-            options,
-            show_mnemonic,
-        )
-        .await
+        };
+        Self::initialize(setup, keys, passphrase, options, show_mnemonic).await
     }
 
     /// Creates the wallet of `mnemonic`. Its first sync reads the ledger from the mnemonic's first

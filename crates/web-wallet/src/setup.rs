@@ -9,7 +9,6 @@ use shardnote_protocol::{
 use shardnote_wallet_core::{
     KeyDerivation, WalletError,
     setup::{KeySource, NewWallet, WalletDefinition},
-    shard_choice::choose_shard,
 };
 use wasm_bindgen::prelude::*;
 
@@ -59,9 +58,8 @@ impl WalletDraft {
                     shard: None,
                 }
             }
-            None => KeySource::New {
+            None => KeySource::NewOnRandomShard {
                 kind: WalletKind::Light,
-                shard: choose_shard(&network, &create_platform()).await?,
             },
         };
         let definition = WalletDefinition {

@@ -46,7 +46,7 @@ impl PartArguments {
                 payment.memo
             ),
             None => format!(
-                "This proof shows whoever gets it a payment of {}, and its id. It omits the return address and the memo, which would show the purchase.",
+                "This proof shows whoever gets it a payment of {}, and its id. It omits the address and the memo, which would show the purchase of a refund, or the redemption of a claim code.",
                 part.amount
             ),
         });

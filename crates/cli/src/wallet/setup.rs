@@ -11,7 +11,7 @@ use shardnote_command::{
 };
 use shardnote_protocol::{address::TextForm, chain::ShardId, keys::Mnemonic, till::TillKey};
 use shardnote_wallet::{
-    DirectoryStorage, ReadMethod, ViewOnlyKey, Wallet, WalletError, WalletSetup, choose_shard,
+    DirectoryStorage, ReadMethod, ViewOnlyKey, Wallet, WalletError, WalletSetup,
 };
 
 use super::{WalletLocation, account::sync_wallet, messages, results::BalanceResult, secrets};
@@ -75,22 +75,17 @@ impl BackupArguments {
 impl CreateArguments {
     pub async fn create_wallet(self, location: &WalletLocation) -> Result<Report> {
         check_directory(location)?;
-        let shard = match self.shard {
-            Some(index) => ShardId(index),
-            None => {
-                let network = read_network(&self.network.network_file)?;
-                network.check_kind(self.network.allow_benchmark_network)?;
-                choose_shard(&network, &(&location.connection.build_options()?).into()).await?
-            }
-        };
+        let shard = ShardId(self.shard.unwrap_or_default());
         let is_light = self.is_light;
         let setup = WalletSetup {
             is_light,
+            has_random_shard: self.shard.is_none(),
             ..self.network.into_setup(location, shard)
         };
         let passphrase = secrets::read_new_passphrase()?;
         let show_mnemonic = move |mnemonic: &Mnemonic, address: &str| {
             let phrase = mnemonic.to_phrase();
+            let shard = mnemonic.decode_profile().map(|profile| profile.shard);
             let text = format!(
                 "Address: {address}\n\nMnemonic: {}\n\nWrite down the mnemonic. It restores the wallet, and it is not shown again.\nAnyone who has the mnemonic can spend the money.",
                 *phrase

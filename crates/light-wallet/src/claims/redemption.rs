@@ -84,7 +84,8 @@ impl Claims<'_> {
         // A restored wallet issues no request before that, and the code's shard may be a new one.
         self.wallet.sync().await?;
         let issue_request = async || Ok(self.wallet.generate_request().await?.0);
-        self.empty_code(code, issue_request, options).await
+        // Rule PRIV-3: the wait is the same on the issuer's shard, where a saved payment is settled.
+        (self.empty_code(code, issue_request, WaitTarget::Settled, options)).await
     }
 
     /// Returns the codes of `references` to the issuer, or else all that are not redeemed. Each takes one
@@ -141,7 +142,8 @@ impl Claims<'_> {
             reclamations.push(async move {
                 // A wallet that has moved issues no request, but forwards what its addresses receive.
                 let issue_request = async || Ok(self.wallet.generate_address().into());
-                self.empty_code(&code, issue_request, options).await
+                // Every code is on the issuer's shard, so the payment is settled once it is saved.
+                (self.empty_code(&code, issue_request, WaitTarget::Saved, options)).await
             });
         }
         let concurrent_count = RECLAMATIONS_PER_CORE * self.wallet.parallelism();
@@ -179,14 +181,10 @@ impl Claims<'_> {
         &self,
         code: &ClaimCode,
         issue_request: impl Fn() -> F,
+        wait_target: WaitTarget,
         options: &PaymentOptions,
     ) -> Result<Redemption> {
         let wallet = self.open_code(code).await?;
-        // The payment of the issuer's shard is settled once it is saved.
-        let wait_target = match code.shard == self.wallet.shard() {
-            true => WaitTarget::Saved,
-            false => WaitTarget::Settled,
-        };
         let options = PaymentOptions {
             wait_target: WaitTarget::Settled,
             ..options.clone()

@@ -16,6 +16,7 @@ use shardnote_protocol::{
 use shardnote_wallet_core::{
     context::Context,
     error::Result,
+    gateway_order::list_gateway_urls,
     gateways::{AttemptError, Gateway},
     store::Cursor,
 };
@@ -24,7 +25,7 @@ pub use self::payer::PaymentEnd;
 use crate::{
     checkpoint::COMPARED_GATEWAY_COUNT,
     keys::{KeyId, Series},
-    operators::{OperatorPool, list_gateway_urls},
+    operators::OperatorPool,
     sync::Synchronizer,
 };
 

@@ -11,6 +11,7 @@ use shardnote_light_wallet::{
 use shardnote_protocol::{
     amount::Amount,
     chain::ChainId,
+    encoding::encode,
     keys::{Mnemonic, WalletKind, WalletProfile},
     request::RequestKind,
 };
@@ -465,60 +466,59 @@ async fn chosen_id_takes_an_internal_form_only_to_name_a_payment() {
 }
 
 /// Rule PRIV-3.
-///
-/// Trigger: A member redeems a claim code.
-/// Effect: Its gateway sees whether the member is on the issuer's shard, and that its client is the payee.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the submission shows the destination")]
 async fn redemption_looks_the_same_for_every_destination() {
     let (world, issuer) = start_issuer(2).await;
     let members = [
         world.create_wallet().await,
         create_remote_member(&world, WalletKind::Light).await,
     ];
-    let mut event_counts = Vec::new();
+    let mut observations = Vec::new();
     for (member, number) in members.iter().zip(0..) {
         let code = fetch_code(&issuer, number).await;
         let redeem = async |process: &Device| _ = redeem_code(process, &code).await.unwrap();
         let trace = observe_process(member, Behavior::Honest, redeem).await;
         let events = trace.events.iter();
-        event_counts.push(
-            (events.filter(|event| trace.calls[event.0].method == "SubmitAndFollow")).count(),
-        );
+        let events = events.filter(|event| trace.calls[event.0].method == "SubmitAndFollow");
+        let call_index = events.clone().next().unwrap().0;
+        let calls = &trace.calls[call_index..];
+        let methods = Vec::from_iter(calls.iter().map(|call| call.method));
+        assert!(trace.calls.iter().all(|call| call.is_entry));
+        observations.push((events.count(), methods, trace.exited_at - calls[0].ended_at));
     }
     assert_eq!(
-        event_counts[0], event_counts[1],
+        observations[0], observations[1],
         "the submission shows the destination"
     );
 }
 
-/// A disclosure holds the address that was paid.
-///
-/// Trigger: An issuer discloses the payment that has funded a claim code.
-/// Effect: The holder of the disclosure sees whether and when that code is redeemed.
+/// Rule CLAIM-3. The address of a code holds a part of the nullifier of its redemption.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "an address holds a part of a later nullifier")]
-async fn address_of_a_code_does_not_show_its_redemption() {
+async fn disclosure_of_a_code_does_not_show_its_redemption() {
     let (world, issuer) = start_issuer(1).await;
     let member = world.create_wallet().await;
     redeem_code(&member, &fetch_code(&issuer, 0).await)
         .await
         .unwrap();
-    let payments = issuer.list_payments().await.unwrap();
-    let ledger = world.lock_ledger();
-    let effects = (ledger.get_blocks(ChainId::Shard(HOME_SHARD)).iter()).flat_map(list_effects);
+    issuer.sync().await.unwrap();
+    let page_id = "claims:opening:0".parse().unwrap();
+    let disclosure = issuer.disclose_payment(&page_id, None).await.unwrap();
+    let blocks = (world.lock_ledger().get_blocks(ChainId::Shard(HOME_SHARD))).to_vec();
     let nullifiers = Vec::from_iter(
-        effects
+        (blocks.iter().flat_map(list_effects))
             .flat_map(|effects| &effects.nullifiers)
             .flat_map(|nullifier| nullifier.0.to_bytes()),
     );
-    drop(ledger);
-    let addresses = payments.iter().filter_map(|payment| payment.address());
-    let mut parts = addresses.flat_map(|address| address.diversifier.0.windows(8));
     assert!(
-        !parts.any(|part| nullifiers.windows(8).any(|bytes| bytes == part)),
-        "an address holds a part of a later nullifier"
+        !(encode(&disclosure).windows(8))
+            .any(|part| nullifiers.windows(8).any(|bytes| bytes == part)),
+        "the disclosure holds a part of a later nullifier"
     );
+    assert!(disclosure.address().is_none());
+    let mut platform = world.create_platform();
+    platform.gateway_urls = world.network.operators[0].urls.clone();
+    let payment = disclosure.verify(&world.network, platform).await.unwrap();
+    assert_eq!(payment.amount, Amount(10 + issuer.genesis().fee.0));
 }
 
 #[tokio::test(start_paused = true)]

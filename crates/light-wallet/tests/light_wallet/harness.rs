@@ -526,7 +526,7 @@ impl World {
         }
     }
 
-    fn create_platform(self: &Arc<Self>) -> Platform {
+    pub fn create_platform(self: &Arc<Self>) -> Platform {
         let host = Arc::new(Host(Arc::clone(self)));
         Platform {
             gateway_urls: Vec::new(),

@@ -3,11 +3,14 @@
 use std::collections::BTreeSet;
 
 use shardnote_light_wallet::ReadMethod;
-use shardnote_protocol::request::{
-    PaymentUri,
-    RequestKind::{Invoice, Standing},
+use shardnote_protocol::{
+    keys::WalletKind,
+    request::{
+        PaymentUri,
+        RequestKind::{Invoice, Standing},
+    },
 };
-use shardnote_wallet_core::RequestTerms;
+use shardnote_wallet_core::{RequestTerms, setup::KeySource};
 
 use crate::harness::{HOME_SHARD, World};
 
@@ -112,21 +115,28 @@ async fn short_invoices_use_both_intervals_before_they_repeat_a_tag_key() {
     phone.verify_restore(7).await;
 }
 
-/// Rule LIGHT-5.
-///
-/// Trigger: A member creates a light wallet.
-/// Effect: Its first request shows its IP address to a random operator, besides its entry gateway.
+/// Rule LIGHT-1.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "two operators got a connection")]
 async fn new_wallet_connects_only_to_its_entry_gateway() {
     let world = World::start().await;
-    for _ in 0..20 {
+    let kind = WalletKind::Light;
+    let mut entry_indexes = BTreeSet::new();
+    for shard in [Some(HOME_SHARD), None].repeat(10) {
+        let keys = match shard {
+            Some(shard) => KeySource::New { kind, shard },
+            None => KeySource::NewOnRandomShard { kind },
+        };
         world.take_calls();
-        world.create_wallet().await.issue_request(Invoice).await;
+        let device = world.create_device(keys, ReadMethod::Query, None).await;
+        device.issue_request(Invoice).await;
+        let restored = device.restore_mnemonic(ReadMethod::Query).await;
+        restored.sync().await.unwrap();
         let operators =
             BTreeSet::from_iter(world.take_calls().iter().map(|call| call.operator_index));
         assert_eq!(operators.len(), 1, "two operators got a connection");
+        entry_indexes.extend(operators);
     }
+    assert!(entry_indexes.len() > 1);
 }
 
 /// The employer's `confirm-payments` finds the payments only for their address.

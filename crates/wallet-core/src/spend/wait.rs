@@ -26,7 +26,7 @@ struct Progress {
     /// The newest block and epoch of any part, once every part has one.
     height: Option<u64>,
     sealed_epoch: Option<u64>,
-    /// Whether a payment to any healthy shard would be settled by now, or is overdue.
+    /// Whether a payment to any healthy shard would be settled by now, or certified blocks show an outage.
     is_uniform_wait_over: bool,
 }
 
@@ -47,7 +47,11 @@ impl Progress {
         parts.retain(|part| part.kind == PaymentKind::Private && part.height.is_some());
         let (genesis, statuses) = (&store.account.genesis, store.read_shard_statuses()?);
         let epoch_ms = genesis.timing.epoch_ms;
-        let now_ms = store.read_cursor()?.timestamp_ms();
+        let cursor = store.read_cursor()?;
+        // Otherwise a gateway may withhold the statuses, which would delay only a cross-shard payer. A light
+        // wallet gets none during an outage.
+        let are_statuses_current = store.account.is_light()
+            || statuses.as_ref().map_or(0, |statuses| statuses.epoch) >= cursor.minted_epoch();
         let is_minted_everywhere = |epoch| {
             statuses.as_ref().is_some_and(|statuses| {
                 statuses.list_active_shards(genesis).all(|shard| {
@@ -57,7 +61,8 @@ impl Progress {
             })
         };
         let is_uniform_wait_over = parts.iter().all(|part| {
-            now_ms > part.timestamp_ms + u64::from(uniform_epoch_count) * epoch_ms
+            let deadline_ms = part.timestamp_ms + u64::from(uniform_epoch_count) * epoch_ms;
+            (are_statuses_current && cursor.timestamp_ms() > deadline_ms)
                 || part.sealed_epoch.is_some_and(is_minted_everywhere)
         });
         Ok(Self {
@@ -225,10 +230,12 @@ pub(super) async fn wait_for_payment_since(
         let status = progress.status;
         let is_timed_out = clock.measure_since(started_at) > timeout;
         if status != PaymentStatus::Pending {
-            // The local clock ends the uniform wait if the shard stalls.
+            // A light wallet reads no block during an outage. A scan wallet does, so its clock must not end
+            // the wait: a silent gateway would then see only a same-shard payer leave.
+            let saved_at = *saved_at.get_or_insert(clock.monotonic_time());
             let may_return = progress.is_uniform_wait_over
-                || clock.measure_since(*saved_at.get_or_insert(clock.monotonic_time()))
-                    > uniform_wait
+                || (payer.context.account.is_light()
+                    && clock.measure_since(saved_at) > uniform_wait)
                 || is_timed_out;
             if options.wait_target == WaitTarget::Saved
                 || (may_return && status != PaymentStatus::Saved)

@@ -1,10 +1,10 @@
 //! Rule PRIV-3: requests depend neither on what a wallet owns nor on whom it pays.
 
-use std::{pin::pin, time::Duration};
+use std::{future::poll_fn, pin::pin, time::Duration};
 
 use shardnote_wallet::PaymentOptions;
 
-use crate::{harness::*, simulated_host::Device};
+use crate::{harness::*, mock_gateway::Fault, simulated_host::Device};
 
 #[tokio::test]
 async fn paid_and_unpaid_wallets_send_equal_requests() {
@@ -106,32 +106,46 @@ async fn compare_request_times(write_durations_ms: [u64; 2]) {
     );
 }
 
-/// Known issue: a gateway that serves nothing after the payment's block looks like an outage, during
-/// which a same-shard payment must return.
-///
-/// Trigger: A gateway serves nothing after a payment's block.
-/// Effect: The times of the payer's requests can show that it paid across shards.
 #[tokio::test]
-#[should_panic(expected = "the wait shows the destination")]
 async fn withholding_gateway_does_not_learn_the_destination() {
-    let mut request_counts = Vec::new();
-    for payee_shard in [0, 1] {
-        let harness = Harness::start().await;
-        harness.create_founder(1000).await;
-        let (payee, _) = harness.create_wallet("payee", payee_shard).await;
-        let (device, options) = (
-            Device::restore(&harness, "payer").await,
-            PaymentOptions::default(),
+    for serves_blocks in [false, true] {
+        assert_eq!(
+            count_requests_of_withheld_payment(0, serves_blocks).await,
+            count_requests_of_withheld_payment(1, serves_blocks).await,
+            "the wait shows the destination with serves_blocks={serves_blocks}"
         );
-        let request = build_request("wage", payee.address(), 10);
-        // The run saves the transaction, and adds no epoch.
-        let result = device.run_to_end(&harness, device.wallet.pay(&request, &options));
-        let error_code = result.await.err().map(|error| error.code());
-        assert_eq!(error_code, (payee_shard == 1).then_some("wait_timeout"));
-        request_counts.push(device.host.lock_state().request_times.len());
     }
-    assert_eq!(
-        request_counts[0], request_counts[1],
-        "the wait shows the destination"
+}
+
+/// After the submission, the gateway serves no status, and later blocks only if `serves_blocks`.
+async fn count_requests_of_withheld_payment(payee_shard: u8, serves_blocks: bool) -> usize {
+    let harness = Harness::start().await;
+    harness.create_founder(1000).await;
+    let (payee, _) = harness.create_wallet("payee", payee_shard).await;
+    let device = Device::restore(&harness, "payer").await;
+    let options = PaymentOptions {
+        timeout: Some(Duration::from_secs(600)),
+        ..PaymentOptions::default()
+    };
+    let request = build_request("wage", payee.address(), 10);
+    let (mut payment, gateway) = (
+        pin!(device.wallet.pay(&request, &options)),
+        &device.host.gateway,
     );
+    let run_step = poll_fn(|context| {
+        let result = payment.as_mut().poll(context);
+        if !device.host.lock_state().submitted_transactions.is_empty() {
+            gateway.set_fault(Some(Fault::WithholdStatus));
+        } else if serves_blocks && gateway.has_fault(Fault::WithholdStatus) {
+            harness.lock_chains().advance_epochs(1);
+        }
+        result
+    });
+    let error_code = device
+        .run_to_end(&harness, run_step)
+        .await
+        .err()
+        .map(|error| error.code());
+    assert_eq!(error_code, (payee_shard == 1).then_some("wait_timeout"));
+    device.host.lock_state().request_times.len()
 }

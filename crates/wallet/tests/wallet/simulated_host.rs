@@ -50,7 +50,7 @@ pub struct Device {
 
 #[derive(Clone)]
 pub struct SimulatedHost {
-    gateway: MockGateway,
+    pub gateway: MockGateway,
     storage: Arc<DirectoryStorage>,
     state: Arc<Mutex<HostState>>,
 }
