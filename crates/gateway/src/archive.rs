@@ -184,10 +184,16 @@ impl Archive {
             store,
             chains: ChainMap::default(),
         };
+        // With a cold page cache, each history waits for one read of each of its log files.
+        std::thread::scope(|scope| {
+            let archive = &archive;
+            let add_chain = |&chain| scope.spawn(move || archive.add_chain(chain));
+            (Vec::from_iter(followed_chains.iter().map(add_chain)).into_iter())
+                .try_for_each(|thread| thread.join().expect("opening a history does not panic"))
+        })?;
         let mut histories = Vec::new();
         for chain in archive.genesis.list_chains() {
             if followed_chains.contains(&chain) {
-                archive.add_chain(chain)?;
                 histories.push(archive.get_history(chain).clone());
             } else if archive.read_state(chain)?.header.is_some() {
                 // A chain that was followed earlier may have blocks to migrate.
@@ -304,7 +310,7 @@ impl Archive {
     /// Stores a verified segment that starts at or before the block after the state of `chain`, and
     /// passes each tree group that its new blocks complete to `on_group`. Each chain has one writer.
     ///
-    /// The write is not synced: after a power loss the gateway downloads the lost blocks again.
+    /// The write is durable only after [`Self::sync_files`]. The gateway downloads lost blocks again.
     /// It costs about 2 Poseidon hashes for each batch, and none for an output.
     pub fn append_segment(
         &self,
@@ -339,6 +345,12 @@ impl Archive {
             state.header = Some(block.header.clone());
         }
         self.publish_state(chain, state)
+    }
+
+    /// Makes all blocks durable, and then all states. It blocks.
+    pub fn sync_files(&self) -> Result<(), StoreError> {
+        (self.list_chains()).try_for_each(|chain| self.get_history(chain).sync())?;
+        self.store.write(WriteBatch::new(), Durability::Synced)
     }
 
     /// Continues `chain` from a verified `header` and its tree. The blocks up to it become a gap.

@@ -1,4 +1,4 @@
-//! Runs the backfill, the scrub and the rewrites of each followed chain.
+//! Runs the backfill, the scrub and the rewrites of each followed chain, and syncs the archive.
 
 use std::convert::Infallible;
 use std::num::NonZero;
@@ -15,12 +15,14 @@ use crate::GatewayError;
 use crate::archive::Archive;
 use crate::committee::Committee;
 use crate::monitoring::Monitor;
+use crate::trees::Trees;
 
 /// For all chains together.
 const MIN_SCRUB_BYTES_PER_EPOCH: u64 = 4 << 20;
 const FRAME_TIMEOUT_EPOCH_COUNT: u32 = 3;
 const MAX_TIMEOUT_DOUBLING_COUNT: u32 = 4;
-const SYNC_INTERVAL_EPOCH_COUNT: u32 = 8;
+/// A power loss undoes about this many epochs. Every process behind an ingest process must read them again.
+const SYNC_INTERVAL_EPOCH_COUNT: u32 = 2;
 
 /// What the background tasks of all chains share.
 pub struct HistoryTasks {
@@ -45,6 +47,24 @@ impl HistoryTasks {
         }
     }
 
+    /// Makes the trees, the blocks and then the states of all chains durable, until a sync fails.
+    pub async fn sync_periodically(
+        self: Arc<Self>,
+        trees: Arc<Trees>,
+    ) -> Result<Infallible, GatewayError> {
+        let epoch = Duration::from_millis(self.archive.genesis.timing.epoch_ms);
+        loop {
+            tokio::time::sleep(epoch * SYNC_INTERVAL_EPOCH_COUNT).await;
+            let (archive, trees) = (self.archive.clone(), trees.clone());
+            // It takes no permit, because a backfill can hold all of them.
+            let sync_files = move || {
+                trees.sync_files();
+                archive.sync_files()
+            };
+            tokio::task::spawn_blocking(sync_files).await??;
+        }
+    }
+
     /// Keeps the history of the chain of `committee` complete and compact, until a write fails.
     pub async fn maintain_chain(
         self: Arc<Self>,
@@ -52,15 +72,6 @@ impl HistoryTasks {
     ) -> Result<Infallible, GatewayError> {
         let (tasks, committee) = (&*self, &*committee);
         let history = self.archive.get_history(committee.chain);
-        let sync_periodically = async {
-            loop {
-                tasks
-                    .sleep(committee.epoch * SYNC_INTERVAL_EPOCH_COUNT)
-                    .await;
-                let history = history.clone();
-                tasks.run_blocking(move || history.sync()).await?;
-            }
-        };
         let committees = &self.archive.committees;
         let sources = ChainSources { tasks, committee };
         let scrub_byte_count =
@@ -68,7 +79,6 @@ impl HistoryTasks {
         tokio::select! {
             result = run_backfill(tasks, &sources, history, committees, 0) => Ok(result?),
             never = run_maintenance(tasks, history, committees, scrub_byte_count, 0) => Ok(never),
-            result = sync_periodically => result,
         }
     }
 }

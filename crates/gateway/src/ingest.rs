@@ -46,6 +46,11 @@ pub fn start_following(
         (!matches!(chain, ChainId::Zone(_))).then(|| maintain_tree(trees.clone(), chain).boxed())
     });
     let history_tasks = Arc::new(HistoryTasks::new(reader.archive.clone(), monitor.clone()));
+    let (tasks, trees) = (history_tasks.clone(), reader.trees.clone());
+    // Every archive follows the root.
+    chains.add_following_part(move |chain| {
+        (chain == ChainId::Root).then(|| tasks.clone().sync_periodically(trees.clone()).boxed())
+    });
     let subscribers = broadcast::Sender::new(MAX_UNSENT_UPDATE_COUNT);
     let publisher = Arc::new(Publisher {
         reader,

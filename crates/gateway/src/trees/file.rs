@@ -47,7 +47,11 @@ impl GroupFile {
         (self.encode_record(id, &group) == record).then_some(group)
     }
 
-    /// The write is not synced, because a lost record is computed again.
+    pub fn sync_data(&self) -> io::Result<()> {
+        self.file.sync_data()
+    }
+
+    /// The write is not synced. A lost record is computed again.
     pub fn write_group(&self, id: GroupId, group: &Group) -> io::Result<()> {
         self.file
             .write_all_at(&self.encode_record(id, group), compute_offset(id))

@@ -99,6 +99,15 @@ impl Trees {
         }
     }
 
+    /// Makes the stored groups durable. It blocks. After a failure, lost groups are computed again.
+    pub fn sync_files(&self) {
+        for chain in self.files.keys() {
+            if let Err(error) = self.files[&chain].sync_data() {
+                tracing::debug!(%error, %chain, "cannot sync a tree");
+            }
+        }
+    }
+
     /// Stores each group that a leaf of `positions` completes, unless it is intact. Returns the
     /// first position for which that failed, or the end.
     fn check_groups(&self, chain: ChainId, mut positions: Range<u64>) -> u64 {
