@@ -18,11 +18,13 @@ None of the alternatives was built. Their figures are derived, for 20,000 transf
 | Refuse a stream as `not_ready` meanwhile | Starting it at the live tables, and filling the gap later | A reader has one position. A refusal costs no pass, and the wallet already retries it |
 | Keep the tables that a shard has not minted | Building them again at its mint | 30 s of outputs for each process, just when ingest has the zone's backlog |
 | The same | Sending answers ahead of the mint | The wallet would have to store records that it cannot verify yet, in the same way whether or not it has one |
+| An invoice that is issued during a stall starts at the root's newest seal | Only keeping the tables | Its cost would grow with the stall, and end in a sync after 88 s. A healthy wait starts at its shard's mint as before |
 | The mint ends a stream of checkpoints | Moving it into a cohort | The new stream passes the usual admission, and the protocol stays the same |
 
 No request depends on a payment in either case. A client can cause each old table to be built at most once after a start.
 
 ## Limits
 
-A stall that outlasts 80% of the limit on tables, which is 88 s at the peak, still ends with a sync in the waits that started before it. So does a restart
-during a stall of over 35 epochs.
+A stall that outlasts 80% of the limit on tables, which is 88 s at the peak, still ends with a sync in a wait whose position is over 16 epochs old at a
+new stream. Waits of whole wallets are such waits, and they sync every 30 epochs anyway. A restart during a stall of over 35 epochs has the same effect, and so has a stall
+of over 2^18 leaves for every wait.

@@ -11,9 +11,10 @@ A shard that had stopped within a tick caused a sync even before its mint.
 stream as a refusal, and a stream can catch up with more tables than one update holds.
 
 **Test.** `mint_after_a_long_stall_starts_no_sync` and `tables_stay_until_a_stalled_shard_has_minted_them_or_they_exceed_the_limit`.
+With real processes, 2 shards and 10 member payments/s, a zone's pause of 60 s caused 1,157 table queries before the fix, and 245 with it, in one run each.
 
 **Cost.** While a shard is stalled at the peak, each serving process grows by 14 MB/s, up to its limit of 1,536 MiB.
 
 Another 505 waits, which were due when the zone stopped, also counted as missed. The root accepts a payment for a shard until that is `refund_timeout` behind, and
 payers send such payments for about 4 s. That predicts 500 of them, from 125 cross-shard payments/s to the zone. Their payees could not spend them before the zone
-returned, which was after their waits had ended. The generator now reports such waits as `unminted`.
+returned, which was after their waits had ended. The generator now reports such waits as `unminted`. All 26 missed waits of two local runs with the fix were of that kind.

@@ -232,7 +232,7 @@ impl LightBackend {
         {
             return self.sync_since(self.monotonic_time()).await;
         }
-        self.pool().update_cursor().await
+        self.origins.update_cursor(self.pool()).await
     }
 
     /// Submits `transaction`, and keeps following it, unless this process does so already.

@@ -110,12 +110,6 @@ fn connect_cursors(
 }
 
 impl OperatorPool {
-    /// Moves all notes to the newest checkpoint, and stores the status of all shards.
-    pub async fn update_cursor(&self) -> Result<()> {
-        let checkpoint = self.fetch_checkpoint(None).await?;
-        self.commit_findings(checkpoint, |_| Ok(())).await
-    }
-
     /// Returns a checkpoint that is not older than the cursor, with the paths from the cursor. With
     /// `read_block`, it also locates the tail after that block.
     pub async fn fetch_checkpoint(

@@ -27,6 +27,7 @@ use crate::{
     keys::{KeyId, Series},
     operators::OperatorPool,
     sync::Synchronizer,
+    wait::find_first_position,
 };
 
 /// One payee or one payer.
@@ -40,6 +41,8 @@ pub struct StorelessInvoice {
     pub(crate) key: KeyId,
     /// The checkpoint at which it was issued.
     pub(crate) cursor: Cursor,
+    /// See [`find_first_position`].
+    pub(crate) first_position: u64,
 }
 
 impl StorelessWallet {
@@ -58,6 +61,11 @@ impl StorelessWallet {
     pub async fn issue_invoice(&self, old_counts: LeafCounts) -> Result<StorelessInvoice> {
         let spend_context = self.fetch_spend_context(old_counts).await?;
         let cursor = Cursor::from_checkpoint(spend_context.update.checkpoint);
+        let (status, timing) = (
+            spend_context.newest_status,
+            &self.pool().context.genesis().timing,
+        );
+        let first_position = find_first_position(&cursor, status.as_ref(), timing.epoch_ms);
         let expiry_day = get_tag_period(cursor.ledger_time_ms()) + MAX_INVOICE_DAY_COUNT;
         let key = KeyId {
             series: Series::from_expiry_day(expiry_day),
@@ -73,6 +81,7 @@ impl StorelessWallet {
             request,
             key,
             cursor,
+            first_position,
         })
     }
 

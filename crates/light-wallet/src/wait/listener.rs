@@ -12,10 +12,11 @@ use shardnote_wallet_core::{
     context::Context,
     error::{GatewayFault, Result},
     gateways::{AttemptError, Gateway},
-    store::{Cursor, ShardStatuses, Store},
+    store::{ShardStatuses, Store},
 };
 
 use super::{
+    WaitStart,
     lag::LagMonitor,
     pacing::StreamPacer,
     slots::WaitTarget,
@@ -84,13 +85,17 @@ fn read_request_sequence(store: &Store) -> Result<u64> {
 }
 
 impl Listener {
-    /// Receives the payments to `target` that the home shard mints after `cursor`.
-    pub fn new(pool: &OperatorPool, target: WaitTarget, cursor: Cursor) -> Self {
+    /// Receives the payments to `target` that the home shard mints after `start`.
+    pub fn new(pool: &OperatorPool, target: WaitTarget, start: WaitStart) -> Self {
+        let WaitStart {
+            cursor,
+            first_position,
+        } = start;
         Self {
             target,
             lag: LagMonitor::new(&pool.context, cursor.timestamp_ms()),
             tail: TailProgress::new(cursor.height()),
-            updates: UpdateChain::new(&pool.context, cursor),
+            updates: UpdateChain::new(&pool.context, cursor, first_position),
             stream: None,
             pacer: StreamPacer::new(&pool.context),
             fault_count: 0,
@@ -216,13 +221,14 @@ impl Listener {
         let (context, checkpoint) = (&pool.context, pool.fetch_checkpoint(None).await?);
         let cursor = checkpoint.cursor.clone();
         let reader = self.updates.reader();
-        if cursor.receipt_frontier.leaf_count() != reader.next_position()
+        if cursor.receipt_frontier.leaf_count() > reader.next_position()
             || cursor.local_frontier.leaf_count() != reader.tail_position()
         {
             return Ok(Step::Gap);
         }
+        let updates = UpdateChain::new(context, cursor, reader.next_position());
         pool.commit_findings(checkpoint, |_| Ok(())).await?;
-        (self.updates, self.has_expired) = (UpdateChain::new(context, cursor), false);
+        (self.updates, self.has_expired) = (updates, false);
         self.resume_at = self.received_at + context.get_epoch_duration(1);
         Ok(Step::Failed)
     }

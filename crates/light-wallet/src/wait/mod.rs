@@ -21,7 +21,9 @@ use std::{
 };
 
 use futures::future::{Either, pending, select};
-use shardnote_protocol::address::Address;
+use shardnote_protocol::{
+    address::Address, compact::NetworkStatus, spend_context::MAX_MINT_LAG_EPOCH_COUNT,
+};
 use shardnote_wallet_core::{
     backend::WatchedRequest,
     backoff::Backoff,
@@ -35,7 +37,7 @@ use self::{
     slots::WaitTarget,
 };
 use crate::{
-    operators::TIMEOUT_EPOCH_COUNT,
+    operators::{OperatorPool, TIMEOUT_EPOCH_COUNT},
     state::{LightState, ReadPosition},
     sync::Synchronizer,
 };
@@ -68,7 +70,30 @@ struct Origins {
     /// The start and the checkpoint of this process's last complete sync.
     sync: Option<(Duration, Cursor)>,
     /// The last request that this process has issued, until a wait takes it.
-    request: Option<(Address, Cursor)>,
+    request: Option<(Address, WaitStart)>,
+    /// The result of [`find_first_position`] for the last update of the cursor, until a request takes it.
+    first_position: u64,
+}
+
+/// Where a listener starts.
+struct WaitStart {
+    cursor: Cursor,
+    /// No earlier leaf of the receipt tree pays the target, whether or not `cursor` has minted it.
+    first_position: u64,
+}
+
+/// Rule RECORD-7: returns the leaf count of the seal in `status` if the shard at `cursor` is stalled
+/// behind it, and else 0. No leaf of that seal pays a later request, and their number grows with the stall.
+pub(crate) fn find_first_position(
+    cursor: &Cursor,
+    status: Option<&NetworkStatus>,
+    epoch_ms: u64,
+) -> u64 {
+    let minted_ms = (cursor.header.as_ref()).and_then(|header| header.active_time_ms());
+    let max_time_ms = minted_ms.unwrap_or(0) + MAX_MINT_LAG_EPOCH_COUNT * epoch_ms;
+    (status.and_then(|status| status.proof.header.seal()))
+        .filter(|seal| seal.active_time_ms > max_time_ms)
+        .map_or(0, |seal| seal.leaf_count)
 }
 
 /// What consecutive polls share.
@@ -109,8 +134,29 @@ impl WaitOrigins {
 
     /// Records that no block up to the cursor of `store` has paid the new request with `address`.
     pub fn record_request(&self, store: &Store, address: Address) -> Result<()> {
-        self.lock_origins().request = Some((address, store.read_cursor()?));
+        let (cursor, mut origins) = (store.read_cursor()?, self.lock_origins());
+        let first_position = std::mem::take(&mut origins.first_position);
+        origins.request = Some((
+            address,
+            WaitStart {
+                cursor,
+                first_position,
+            },
+        ));
         Ok(())
+    }
+
+    /// Moves all notes to the newest checkpoint, and stores the status of all shards. The wait for the
+    /// next request starts there.
+    pub async fn update_cursor(&self, pool: &OperatorPool) -> Result<()> {
+        let checkpoint = pool.fetch_checkpoint(None).await?;
+        let (status, timing) = (
+            checkpoint.newest_status.as_ref(),
+            &pool.context.genesis().timing,
+        );
+        self.lock_origins().first_position =
+            find_first_position(&checkpoint.cursor, status, timing.epoch_ms);
+        pool.commit_findings(checkpoint, |_| Ok(())).await
     }
 
     fn get_sync_start(&self) -> Option<Duration> {
@@ -204,24 +250,29 @@ impl Waiter {
             return;
         }
         let new_request = (origins.request).take_if(|(other, _)| Some(&*other) == address.as_ref());
-        let (target, (started_at, cursor)) = match (new_request.zip(request), origins.sync.clone())
-        {
-            (Some(((_, cursor), request)), _) => {
+        let (target, (started_at, start)) = match (new_request.zip(request), origins.sync.clone()) {
+            (Some(((_, start), request)), _) => {
                 // A wait of 30 epochs ends before the first sync starts.
                 let (clock, delay) = (&pool.context.clock, pool.context.get_epoch_duration(1) / 2);
                 (
                     WaitTarget::NewRequest(request),
-                    (clock.monotonic_time() + delay, cursor),
+                    (clock.monotonic_time() + delay, start),
                 )
             }
-            (None, Some(sync)) => (
+            (None, Some((time, cursor))) => (
                 address.map_or(WaitTarget::Wallet, WaitTarget::Request),
-                sync,
+                (
+                    time,
+                    WaitStart {
+                        cursor,
+                        first_position: 0,
+                    },
+                ),
             ),
             (None, None) => return self.listener = None,
         };
         self.sync_due_at = started_at + pool.context.get_epoch_duration(SYNC_INTERVAL_EPOCH_COUNT);
-        self.listener = Some(Listener::new(pool, target, cursor));
+        self.listener = Some(Listener::new(pool, target, start));
     }
 
     /// Returns `None` if there is no listener, or if it has missed a table.

@@ -53,8 +53,8 @@ struct Position {
 }
 
 impl Position {
-    fn new(context: &Context, cursor: Cursor) -> Self {
-        Self {
+    fn new(context: &Context, cursor: Cursor, first_position: u64) -> Self {
+        let mut position = Self {
             ledger_time_ms: cursor.ledger_time_ms(),
             reader: RecordReader::new(
                 context.shard(),
@@ -62,7 +62,9 @@ impl Position {
                 cursor.local_frontier,
                 cursor.receipt_frontier,
             ),
-        }
+        };
+        position.reader.skip_tables(first_position);
+        position
     }
 }
 
@@ -83,7 +85,7 @@ impl StorelessWallet {
             on_paid,
             received: 0,
             lag: LagMonitor::new(context, invoice.cursor.timestamp_ms()),
-            position: Position::new(context, invoice.cursor),
+            position: Position::new(context, invoice.cursor, invoice.first_position),
             pacer: StreamPacer::new(context),
             has_synced: false,
             has_tail_gap: false,
@@ -244,7 +246,7 @@ impl<'a, F: FnMut()> StorelessListener<'a, F> {
             .await?;
         let mut cursor = Cursor::from_checkpoint(spend_context.update.checkpoint);
         let reader = &self.position.reader;
-        if cursor.receipt_frontier.leaf_count() == reader.next_position()
+        if cursor.receipt_frontier.leaf_count() <= reader.next_position()
             && cursor.local_frontier.leaf_count() == reader.tail_position()
         {
             context.clock.sleep(context.get_epoch_duration(1)).await;
@@ -252,7 +254,8 @@ impl<'a, F: FnMut()> StorelessListener<'a, F> {
             self.run_sync().await?;
             cursor = context.read_cursor().await?;
         }
-        (self.position, self.has_expired) = (Position::new(context, cursor), false);
+        let next_position = self.position.reader.next_position();
+        (self.position, self.has_expired) = (Position::new(context, cursor, next_position), false);
         Ok(())
     }
 

@@ -46,9 +46,10 @@ struct Position {
 }
 
 impl UpdateChain {
-    pub fn new(context: &Context, cursor: Cursor) -> Self {
+    /// Starts at `cursor`, and reads no table before `first_position`.
+    pub fn new(context: &Context, cursor: Cursor, first_position: u64) -> Self {
         let (shard, height) = (context.shard(), cursor.height());
-        let start = Position {
+        let mut start = Position {
             digest: CheckpointDigest::from_cursor(&cursor),
             ledger_time_ms: cursor.ledger_time_ms(),
             reader: RecordReader::new(
@@ -58,6 +59,7 @@ impl UpdateChain {
                 cursor.receipt_frontier,
             ),
         };
+        start.reader.skip_tables(first_position);
         Self {
             newest: start.clone(),
             unchecked: None,

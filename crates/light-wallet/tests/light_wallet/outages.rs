@@ -245,28 +245,39 @@ async fn wait_on_a_shard_that_mints_nothing_needs_one_stream_and_no_sync() {
     );
 }
 
-/// Rule RECORD-7. Without a stall, no stream would start at the first of these tables.
+/// Rule RECORD-7. Without a stall, no stream would start at the first of these tables. An invoice that is
+/// issued at the end of the stall needs none of them, so its first stream continues after the mint.
 #[tokio::test(start_paused = true)]
 async fn mint_after_a_long_stall_starts_no_sync() {
-    let world = World::start().await;
-    let phone = world.create_wallet().await;
-    world.cut_off_chains(&[ChainId::Shard(HOME_SHARD)]);
-    let outputs = vec![world.create_payee(REMOTE_SHARD).plan_output(1)];
-    for _ in 0..106 {
-        world.save_transactions([world.build_transaction(REMOTE_SHARD, outputs.clone())]);
-        world.wait_for_epochs(1).await;
+    for (is_issued_first, stream_count) in [(true, 2), (false, 1)] {
+        let world = World::start().await;
+        let phone = world.create_wallet().await;
+        let mut sale = phone.issue_entry(Invoice, None).await.unwrap();
+        world.cut_off_chains(&[ChainId::Shard(HOME_SHARD)]);
+        let outputs = vec![world.create_payee(REMOTE_SHARD).plan_output(1)];
+        for _ in 0..106 {
+            world.save_transactions([world.build_transaction(REMOTE_SHARD, outputs.clone())]);
+            world.wait_for_epochs(1).await;
+        }
+        if !is_issued_first {
+            sale = phone.issue_entry(Invoice, None).await.unwrap();
+        }
+        let (entry, invoice) = sale;
+        let pay_after_stall = async {
+            world.wait_for_epochs(4).await;
+            world.cut_off_chains(&[]);
+            world.wait_for_epochs(4).await;
+            world.save_income(REMOTE_SHARD, &invoice, 50);
+        };
+        let watch = phone.watch_request(entry.id.parse().unwrap(), 12 * EPOCH, |_| {});
+        let (entry, ()) = tokio::join!(watch, pay_after_stall);
+        assert_eq!(
+            count_calls(&world, ["GetManifest", "StreamRecords"]),
+            [0, stream_count]
+        );
+        assert_eq!(entry.unwrap().outcome, Some(Outcome::Paid));
+        assert_eq!(phone.pay_member("all", HOME_SHARD, 50 - FEE).await, Settled);
     }
-    let (entry, invoice) = phone.issue_entry(Invoice, None).await.unwrap();
-    let pay_after_stall = async {
-        world.wait_for_epochs(4).await;
-        world.cut_off_chains(&[]);
-        world.wait_for_epochs(4).await;
-        world.save_income(REMOTE_SHARD, &invoice, 50);
-    };
-    let watch = phone.watch_request(entry.id.parse().unwrap(), 12 * EPOCH, |_| {});
-    let (entry, ()) = tokio::join!(watch, pay_after_stall);
-    assert_eq!(count_calls(&world, ["GetManifest"]), [0]);
-    assert_eq!(entry.unwrap().outcome, Some(Outcome::Paid));
 }
 
 /// Rule LIGHT-8. No call of the wallet fails in any of these cases.

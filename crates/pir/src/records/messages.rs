@@ -12,6 +12,8 @@ use crate::messages::{PEER_COUNT, PeerFailure, SealedKey};
 
 /// Operators end a stream after this many epochs. A wallet replaces it earlier.
 pub const MAX_STREAM_EPOCH_COUNT: u32 = 35;
+/// Operators keep the nodes above this many of the newest leaves of the receipt tree.
+pub(crate) const MAX_RECEIPT_LEAF_COUNT: u64 = 1 << 18;
 /// A tail table is within this many of the newest leaves of a local tree.
 pub(crate) const MAX_TAIL_LEAF_COUNT: u64 = 2048;
 

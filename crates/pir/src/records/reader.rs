@@ -14,7 +14,9 @@ use shardnote_protocol::{
 
 use super::{
     format::{MAC_SIZE, Record, SELECTION_SIZE, derive_row_indexes},
-    messages::{MAX_TAIL_LEAF_COUNT, RecordRequest, RecordUpdate, TableAnswer},
+    messages::{
+        MAX_RECEIPT_LEAF_COUNT, MAX_TAIL_LEAF_COUNT, RecordRequest, RecordUpdate, TableAnswer,
+    },
 };
 use crate::{Operators, QueryError, client::QueryKeys, table::xor_into};
 
@@ -71,6 +73,13 @@ impl RecordReader {
             local_frontier,
             receipt_frontier,
             unread_groups: CompleteGroups::new(),
+        }
+    }
+
+    /// Rule RECORD-7: leaves out the tables before `position`, which the shard need not have minted.
+    pub fn skip_tables(&mut self, position: u64) {
+        if position <= self.counts.receipt + MAX_RECEIPT_LEAF_COUNT {
+            self.next_position = self.next_position.max(position);
         }
     }
 

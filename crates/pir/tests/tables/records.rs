@@ -469,6 +469,31 @@ fn tables_stay_until_a_stalled_shard_has_minted_them_or_they_exceed_the_limit() 
     }
 }
 
+/// Rule RECORD-7. The stall outlasts the limit on tables, and the wait's first table is then the oldest.
+#[test]
+fn wait_that_skips_the_tables_of_a_stall_gets_its_record_at_the_mint() {
+    let mut world = World::new(12);
+    let (mut reader, other) = (
+        world.chains.create_reader(HOME_SHARD),
+        [world.create_batch(1)],
+    );
+    (0..1030).for_each(|_| world.seal_batches(EPOCH_MS, &other));
+    reader.skip_tables(world.records.ledger.get_table_end());
+    let batch = [world.create_batch(1)];
+    let (key, output) = get_entry(&batch[0], 0);
+    let (mut wait, request) = world.create_wait(reader, vec![key]);
+    let mut cohort = world.start_cohort(vec![request]);
+    for index in 0..128 {
+        world.seal_batches(EPOCH_MS, if index == 0 { &batch } else { &other });
+        let replies = world.take_replies(&mut cohort, EPOCH_MS);
+        assert_eq!(replies, [(0, Ok(RecordReply::Heartbeat))]);
+    }
+    assert_eq!(world.records.ledger.first_table_position(), 1030);
+    world.mint_seal();
+    let update = world.take_update(&mut cohort);
+    assert_eq!(wait.read_outputs(update), [output]);
+}
+
 /// A root's backlog of 45 s has about as many tables, which are built in 10 s.
 #[test]
 fn burst_of_tables_expires_no_recent_position() {

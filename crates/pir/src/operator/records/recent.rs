@@ -18,7 +18,9 @@ use shardnote_protocol::{
 use super::{nodes::RecentNodes, table::RecordTable, ticks::PreparedSeal};
 use crate::{
     operator::{Result, TableError},
-    records::messages::{MAX_TAIL_LEAF_COUNT, RecordRequest, RecordUpdate, TableAnswer},
+    records::messages::{
+        MAX_RECEIPT_LEAF_COUNT, MAX_TAIL_LEAF_COUNT, RecordRequest, RecordUpdate, TableAnswer,
+    },
 };
 
 /// A table is kept for this many epochs after the last shard has minted it, however many follow it in a
@@ -34,7 +36,6 @@ const MAX_OLD_TABLE_COUNT: usize = 128;
 /// An entry gateway starts a stream only within the newest tables, this percentage of the limits. Its
 /// peers may be ahead of it.
 const ENTRY_PERCENTAGE: usize = 80;
-const MAX_RECEIPT_LEAF_COUNT: u64 = 1 << 18;
 const MAX_LOCAL_LEAF_COUNT: u64 = 1 << 12;
 /// The blocks of a shard that wait for the seal that they have minted.
 const MAX_WAITING_BLOCK_COUNT: usize = 64;
@@ -304,7 +305,11 @@ impl RecentLedger {
         let (proof, summary) = self.find_block(shard)?;
         let (mut position, end) = (old_counts.receipt, summary.minted_seal.leaf_count);
         let tables = self.tables.range(self.count_tables_before(position)..);
-        let table_ends = (tables.map(|table| table.end_position())).take_while(|&cut| cut < end);
+        let first_cut = (position < self.first_table_position).then_some(self.first_table_position);
+        let table_ends = (first_cut
+            .into_iter()
+            .chain(tables.map(|table| table.end_position())))
+        .take_while(|&cut| cut < end);
         let mut receipt_subtrees = Vec::new();
         for cut in table_ends.chain([end]) {
             receipt_subtrees.extend(receipt_nodes.list_subtrees(position..cut));

@@ -8,7 +8,9 @@ use crate::{
     query_key::QueryKey,
     records::{
         format::{MAC_SIZE, MAX_SLOT_COUNT, SELECTION_SIZE},
-        messages::{CohortRequest, RecordRequest, TableAnswer, TailRequest},
+        messages::{
+            CohortRequest, MAX_RECEIPT_LEAF_COUNT, RecordRequest, TableAnswer, TailRequest,
+        },
     },
 };
 
@@ -58,9 +60,9 @@ impl RecordRequest {
                 "explicit_share has byte_count={byte_count}; expected a multiple of {SELECTION_SIZE}"
             )));
         }
-        if self.next_position > self.counts.receipt {
+        if self.next_position.saturating_sub(self.counts.receipt) > MAX_RECEIPT_LEAF_COUNT {
             return Err(TableError::InvalidRequest(format!(
-                "next_position={} is after the checkpoint's leaf_count={}",
+                "next_position={} is over {MAX_RECEIPT_LEAF_COUNT} after the checkpoint's leaf_count={}",
                 self.next_position, self.counts.receipt
             )));
         }
