@@ -11,5 +11,9 @@ such wallet ran a complete sync. That is 75,000 syncs at once, where the operato
 
 **Test.** `wait_continues_after_a_restart_of_all_operators` and `wait_reads_the_unminted_batches_from_before_a_restart_of_all_operators`.
 
+With real processes, 2 shards and 10 member payments/s, all serving processes were killed for 11 s. That gave 417 expired streams and 2,415 table queries before the
+fix, and 0 and 191 with it, in one run each. When nodes and ingest were killed too, even the old build had no expired stream in 3 runs. Presumably a serving process then
+starts at the tip of its ingest's archive, and 8 seals of that small ledger reach back far enough. So those runs do not show that this was the only cause at full size.
+
 **Cost.** After a restart, ingest serves up to 35 epochs of seals and 512 batches of each shard once more to each serving process. A wait from before the
 restart gets no record until its tables are built.
