@@ -26,7 +26,7 @@ use shardnote_protocol::{
     signature::PublicKey,
 };
 use shardnote_wallet::{
-    Operation, PaymentOptions, Wallet, WalletError, WalletOptions, WalletSetup,
+    Operation, Payee, PaymentOptions, Wallet, WalletError, WalletOptions, WalletSetup,
     compute_clear_account,
 };
 use zeroize::Zeroizing;
@@ -116,32 +116,43 @@ async fn send_shielded_fees(wallet: &Wallet, payee: &PaymentUri) -> Result<()> {
     }
     let mut output = payee.plan_output(amount);
     output.memo = format!("Fees of shard {}", wallet.shard()).parse()?;
+    let payee_text = Payee::Private(output.address.clone()).to_text(wallet.genesis().id(), true);
     settle_payment(
         wallet,
-        collections.get_next_send_id(),
+        collections.get_next_send_id(&payee_text, amount),
         Operation::Private(vec![output]),
     )
     .await
 }
 
+/// Shields the fees of the clear account: first the amount of each failed shield, and then the remainder.
+async fn shield_fees(wallet: &Wallet) -> Result<()> {
+    let fee = wallet.genesis().fee.0;
+    loop {
+        let collections = read_collections(wallet).await?;
+        let available_amount =
+            (collections.compute_unshielded_amount()).min(wallet.get_balance().await?.clear.0);
+        // A collection costs two fees, which the treasury earns again.
+        if available_amount <= 2 * fee {
+            return Ok(());
+        }
+        let (id, amount) = collections.plan_next_shield(available_amount - fee);
+        settle_payment(wallet, id, Operation::Shield { amount }).await?;
+        if amount == available_amount - fee {
+            return Ok(());
+        }
+    }
+}
+
 /// Takes only fees, and leaves any other money of the treasury.
 async fn collect_shard(wallet: &Wallet, payee: Option<&PaymentUri>) -> Result<FeeRow> {
-    let (shard, fee) = (wallet.shard(), wallet.genesis().fee.0);
+    let shard = wallet.shard();
     ensure!(!wallet.sync().await?.is_stale, WalletError::Stale { shard });
     let earlier = Collections::new(&wallet.list_statement().await?);
     if let Some(payee) = payee {
         send_shielded_fees(wallet, payee).await?;
-        let collections = read_collections(wallet).await?;
-        let amount =
-            (collections.compute_unshielded_amount()).min(wallet.get_balance().await?.clear.0);
-        // A collection costs two fees, which the treasury earns again.
-        if amount > 2 * fee {
-            let shield = Operation::Shield {
-                amount: amount - fee,
-            };
-            settle_payment(wallet, collections.get_next_shield_id(), shield).await?;
-            send_shielded_fees(wallet, payee).await?;
-        }
+        shield_fees(wallet).await?;
+        send_shielded_fees(wallet, payee).await?;
     }
     let totals = Collections::new(&wallet.list_statement().await?);
     Ok(FeeRow {
