@@ -10,6 +10,7 @@ mod cut;
 mod error;
 mod files;
 mod increment;
+mod key_changes;
 mod network_file;
 mod recorder;
 mod repair;

@@ -2,6 +2,7 @@
 
 mod chain;
 mod continuation;
+mod tip_search;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -20,6 +21,7 @@ use crate::{
     BackupDirectory, BackupError, FrameSource, Manifest,
     branch::{Branch, list_records},
     cut::CutFinder,
+    key_changes::select_changes,
     network_file::NetworkFile,
     requests::{Event, HEDGE_DELAY, Requests, Response},
     source::Frame,
@@ -36,6 +38,8 @@ pub struct Recorder {
     /// The increment that the next one continues.
     manifest: Option<Manifest>,
     next_sequence: u64,
+    /// The key changes that were in effect at the tips when the recorder resumed them.
+    resumed_changes: Vec<KeyChange>,
     /// Those of `manifest`, and of the configurations that the root's tip has recorded.
     chains: BTreeMap<ChainId, RecordedChain>,
     branches: BTreeMap<ChainId, Branch>,
@@ -97,6 +101,7 @@ impl Recorder {
             committees,
             manifest: None,
             next_sequence: last_sequence.map_or(0, |sequence| sequence + 1),
+            resumed_changes: Vec::new(),
             chains: BTreeMap::new(),
             branches: BTreeMap::new(),
             cut_finder: CutFinder::default(),
@@ -170,7 +175,10 @@ impl Recorder {
                 round.current_chains.push(chain);
             }
         }
-        self.write_increment(round.block_count > 0)?;
+        // Every reader opens the newest increment, so that must not stay an unreadable one.
+        let has_skipped_increment =
+            (self.manifest()).is_some_and(|manifest| manifest.sequence + 1 < self.next_sequence);
+        self.write_increment(round.block_count > 0 || has_skipped_increment)?;
         Ok(round)
     }
 
@@ -244,7 +252,30 @@ impl Recorder {
                     Response::Tip {
                         conflict_digest,
                         result: Ok(tip),
-                    } => self.examine_tip(state, &tip, conflict_digest)?,
+                    } => self.examine_tip(state, source_index, tip, conflict_digest)?,
+                    Response::StoredTip {
+                        tip,
+                        conflict_digest,
+                        result,
+                    } => {
+                        let recorded = (self.chains.get_mut(&chain))
+                            .expect("only listed chains have requests");
+                        // A download may have extended the chain during the search.
+                        match (recorded.tip_header.clone())
+                            .map_or(result, |header| Ok(Some(Box::new(header))))
+                        {
+                            Ok(Some(header)) => {
+                                recorded.tip_header = Some(*header);
+                                self.examine_tip(state, source_index, tip, conflict_digest)?
+                            }
+                            Ok(None) => {
+                                state.first_lost_views.insert(chain, recorded.tip().view);
+                                None
+                            }
+                            // The other chains continue, and the scrub reports the damage.
+                            Err(cause) => Some(cause),
+                        }
+                    }
                     Response::Tip {
                         result: Err(cause), ..
                     } => Some(cause),
@@ -322,7 +353,8 @@ impl Recorder {
     fn examine_tip(
         &mut self,
         state: &mut RoundState,
-        tip: &Header,
+        source_index: usize,
+        tip: Box<Header>,
         conflict_digest: Option<Digest>,
     ) -> Result<Option<String>, BackupError> {
         let (chain, now_ms) = (tip.chain, state.now_ms);
@@ -330,15 +362,16 @@ impl Recorder {
             state.reached_chains.insert(chain);
             return Ok(None);
         }
-        let stored = match self.load_tip_header(chain) {
-            // The other chains continue, and the scrub reports the damage.
-            Err(error @ BackupError::Unrepaired { .. }) => return Ok(Some(error.to_string())),
-            result => result?,
+        let stored = match self.read_tip_header(chain)? {
+            Ok(stored) => stored,
+            Err(search) => {
+                (self.requests).request_stored_tip(source_index, tip, conflict_digest, || {
+                    search.fetch_header()
+                });
+                return Ok(None);
+            }
         };
-        let Some(stored) = stored else {
-            (state.first_lost_views).insert(chain, self.chains[&chain].tip().view);
-            return Ok(None);
-        };
+        let tip = &*tip;
         let has_conflict = conflict_digest == Some(stored.compute_digest());
         let is_replacement = tip.replaces_branch(&stored, has_conflict, now_ms);
         let is_newer = tip.get_recency(now_ms) > stored.get_recency(now_ms);
@@ -394,18 +427,31 @@ impl Recorder {
     /// Returns the changes that certificates have named. Any other one can still be withdrawn. After a restart,
     /// the tracker has a stored change in effect only once a new certificate has named it.
     fn list_key_changes(&self) -> Vec<KeyChange> {
-        let stored = (self.manifest()).map_or(&[][..], |manifest| &manifest.key_changes);
         let select_longer = |&chain: &ChainId| {
-            let stored = stored.iter().filter(|change| change.chain == chain);
             let fixed = (self.committees.get_fixed_change(chain))
                 .and_then(|id| self.committees.list_changes_up_to(chain, 0, id).ok());
             std::cmp::max_by_key(
-                stored.cloned().collect(),
+                select_changes(&self.resumed_changes, chain),
                 fixed.unwrap_or_default(),
                 Vec::len,
             )
         };
         self.chains.keys().flat_map(select_longer).collect()
+    }
+
+    /// Returns `effective_changes`, and the stored changes that follow them. An older certificate can name those, if
+    /// the nodes were restored with a network file that lacks them.
+    fn list_manifest_changes(&self, effective_changes: &[KeyChange]) -> Vec<KeyChange> {
+        let stored = (self.manifest()).map_or(&[][..], |manifest| &manifest.key_changes);
+        let extend_changes = |&chain: &ChainId| {
+            let [mut changes, stored] =
+                [effective_changes, stored].map(|changes| select_changes(changes, chain));
+            if (changes.iter().zip(&stored)).all(|(change, stored)| change.has_same_terms(stored)) {
+                changes.extend(stored.into_iter().skip(changes.len()));
+            }
+            changes
+        };
+        self.chains.keys().flat_map(extend_changes).collect()
     }
 
     fn save_network(&mut self, key_changes: &[KeyChange]) -> Result<(), BackupError> {
@@ -431,14 +477,15 @@ impl Recorder {
         if !is_required && !has_advanced {
             return Ok(());
         }
+        let effective_changes = self.list_key_changes();
         let mut manifest = Manifest {
             network_id: *genesis.id(),
             sequence: self.next_sequence,
             previous_sequence: self.manifest().map(|manifest| manifest.sequence),
             chains,
-            key_changes: self.list_key_changes(),
+            key_changes: self.list_manifest_changes(&effective_changes),
         };
-        self.save_network(&manifest.key_changes)?;
+        self.save_network(&effective_changes)?;
         self.directory.write_increment(&mut manifest, &frames)?;
         (self.manifest, self.next_sequence) = (Some(manifest), self.next_sequence + 1);
         Ok(())

@@ -90,7 +90,8 @@ impl Manifest {
 }
 
 impl Backup {
-    /// Opens the increment with `sequence`, or else the newest one.
+    /// Opens the increment with `sequence`, or else the newest one. It omits the chains of an unknown configuration
+    /// if the root's restore point precedes that, because a restore then undoes it.
     pub fn open(
         directory: BackupDirectory,
         committees: &CommitteeTracker,
@@ -103,18 +104,24 @@ impl Backup {
         };
         let manifest = directory.read_manifest(sequence)?;
         manifest.load_key_changes(&directory, committees)?;
-        let is_unknown = |chain: &&ChainId| committees.genesis().get_committee(**chain).is_none();
-        if let Some(&chain) = manifest.chains.keys().find(is_unknown) {
-            return Err(BackupError::UnknownChain { chain });
-        }
-        Ok(Self {
+        let mut backup = Self {
             spans: SpanIndex::new(directory.clone(), sequence, None),
             directory,
             // An earlier increment may hold blocks that a record has abandoned.
             committees: committees.without_records(),
             manifest,
             now_ms,
-        })
+        };
+        let genesis = committees.genesis();
+        let is_known = |chain: &ChainId| genesis.get_committee(*chain).is_some();
+        if let Some(&chain) = backup.manifest.chains.keys().find(|chain| !is_known(chain)) {
+            let known_number = genesis.newest_stamp().number;
+            if !(backup.read_configuration_number()).is_ok_and(|number| number <= known_number) {
+                return Err(BackupError::UnknownChain { chain });
+            }
+            backup.manifest.chains.retain(|chain, _| is_known(chain));
+        }
+        Ok(backup)
     }
 
     pub fn manifest(&self) -> &Manifest {

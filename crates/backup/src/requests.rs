@@ -16,7 +16,7 @@ use shardnote_protocol::{
 };
 
 use crate::{
-    Point,
+    BackupError, Point,
     source::{ClaimedTip, Frame, FrameSource, download_frames},
 };
 
@@ -36,8 +36,8 @@ pub(crate) struct Requests {
 struct SourceState {
     source: Arc<dyn FrameSource>,
     is_listing_tips: bool,
-    /// Whether any request for its tips has ended.
-    has_listed_tips: bool,
+    /// The newest known configuration when the last finished request for its tips began.
+    listed_configuration_number: Option<u64>,
     /// The claimed tips that are neither stored nor examined yet.
     offers: BTreeMap<ChainId, ClaimedTip>,
     /// The running request of each chain, with its start if it is a download.
@@ -51,7 +51,8 @@ struct SourceState {
 }
 
 enum Completion {
-    Tips(Result<BTreeMap<ChainId, ClaimedTip>, String>),
+    /// With the number of the newest known configuration at its start.
+    Tips(u64, Result<BTreeMap<ChainId, ClaimedTip>, String>),
     Chain(ChainId, Response),
 }
 
@@ -66,6 +67,13 @@ pub(crate) enum Response {
     Tip {
         conflict_digest: Option<Digest>,
         result: Result<Box<Header>, String>,
+    },
+    /// The header of the backup's damaged tip, or `None` if a record has replaced it. The other fields are those of
+    /// the [`Self::Tip`] that needs it.
+    StoredTip {
+        tip: Box<Header>,
+        conflict_digest: Option<Digest>,
+        result: Result<Option<Box<Header>>, String>,
     },
 }
 
@@ -89,7 +97,7 @@ impl Requests {
         let create_state = |source| SourceState {
             source,
             is_listing_tips: false,
-            has_listed_tips: false,
+            listed_configuration_number: None,
             offers: BTreeMap::new(),
             requests: BTreeMap::new(),
             outdated_chains: BTreeSet::new(),
@@ -105,8 +113,8 @@ impl Requests {
         }
     }
 
-    pub fn list_sources(&self) -> impl Iterator<Item = &dyn FrameSource> {
-        self.sources.iter().map(|state| &*state.source)
+    pub fn list_sources(&self) -> Vec<Arc<dyn FrameSource>> {
+        Vec::from_iter(self.sources.iter().map(|state| state.source.clone()))
     }
 
     pub fn get_source_name(&self, source_index: usize) -> &str {
@@ -130,16 +138,20 @@ impl Requests {
         })
     }
 
-    /// Tells whether each source has listed its tips, or failed to, at least once.
+    /// Tells whether each source has listed its tips, or failed to, since the newest configuration became known.
     pub fn has_all_tips(&self) -> bool {
-        self.sources.iter().all(|state| state.has_listed_tips)
+        let number = self.committees.genesis().newest_stamp().number;
+        (self.sources.iter()).all(|state| state.listed_configuration_number == Some(number))
     }
 
     /// Asks each source for its tips, unless it has not answered the last such request.
     pub fn list_tips(&mut self) {
+        let number = self.committees.genesis().newest_stamp().number;
         for index in 0..self.sources.len() {
             if !std::mem::replace(&mut self.sources[index].is_listing_tips, true) {
-                self.spawn_request(index, |source| Completion::Tips(source.fetch_tips()));
+                self.spawn_request(index, move |source| {
+                    Completion::Tips(number, source.fetch_tips())
+                });
             }
         }
     }
@@ -214,6 +226,27 @@ impl Requests {
         });
     }
 
+    /// Postpones the examination of one source's `tip` until `fetch_header` has returned the stored one.
+    pub fn request_stored_tip(
+        &mut self,
+        source_index: usize,
+        tip: Box<Header>,
+        conflict_digest: Option<Digest>,
+        fetch_header: impl FnOnce() -> Result<Option<Header>, BackupError> + Send + 'static,
+    ) {
+        self.sources[source_index]
+            .examined_chains
+            .remove(&tip.chain);
+        self.request_chain(source_index, tip.chain, None, move |_, _| {
+            Response::StoredTip {
+                tip,
+                conflict_digest,
+                result: (fetch_header().map(|header| header.map(Box::new)))
+                    .map_err(|error| error.to_string()),
+            }
+        });
+    }
+
     /// Ignores the results of the running requests for blocks.
     pub fn discard_running_requests(&mut self) {
         for state in &mut self.sources {
@@ -226,8 +259,8 @@ impl Requests {
         let (source_index, result) = self.receiver.recv_timeout(timeout).ok()?;
         let state = &mut self.sources[source_index];
         Some(match result.unwrap_or_else(|panic| resume_unwind(panic)) {
-            Completion::Tips(result) => {
-                (state.is_listing_tips, state.has_listed_tips) = (false, true);
+            Completion::Tips(number, result) => {
+                (state.is_listing_tips, state.listed_configuration_number) = (false, Some(number));
                 state.offers = result.clone().unwrap_or_default();
                 state.offers.retain(|_, offer| offer.height > 0);
                 result.map_or_else(

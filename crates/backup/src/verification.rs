@@ -6,7 +6,9 @@ use rayon::prelude::*;
 use shardnote_ledger::create_genesis_block;
 use shardnote_protocol::{chain::ChainId, key_change::KeyChange};
 
-use crate::{Backup, BackupError, Manifest, increment::Span, snapshot::Snapshot};
+use crate::{
+    Backup, BackupError, Manifest, increment::Span, key_changes::select_changes, snapshot::Snapshot,
+};
 
 type Increment = (Manifest, BTreeMap<ChainId, Span>);
 
@@ -39,19 +41,16 @@ impl Backup {
         damage
     }
 
-    /// Fails if `key_changes`, which are those of a network file, lack one of `chain` that the backup has.
+    /// Fails if `key_changes`, which are those of a network file, lack one that is in effect at the tip of `chain`.
     pub fn check_key_changes(
         &self,
         chain: ChainId,
         key_changes: &[KeyChange],
     ) -> Result<(), BackupError> {
-        let count_changes = |changes: &[KeyChange]| {
-            changes
-                .iter()
-                .filter(|change| change.chain == chain)
-                .count()
-        };
-        match count_changes(key_changes) < count_changes(&self.manifest().key_changes) {
+        let effective_changes = self
+            .manifest()
+            .list_effective_changes(&self.directory, chain);
+        match select_changes(key_changes, chain).len() < effective_changes.len() {
             true => Err(BackupError::MissingKeyChange { chain }),
             false => Ok(()),
         }
@@ -100,6 +99,11 @@ impl Backup {
         previous: Option<&Manifest>,
     ) -> Result<(), BackupError> {
         for (&chain, span) in spans {
+            // No restore with this network file reads the chains of a configuration that it undoes.
+            if self.committees.genesis().get_committee(chain).is_none() {
+                self.directory.read_payloads(span)?;
+                continue;
+            }
             let segments = self.read_span(chain, span)?;
             let blocks = segments.iter().flat_map(|segment| &segment.blocks);
             let mut headers = blocks.map(|block| &block.header);

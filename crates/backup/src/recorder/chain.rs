@@ -2,7 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use shardnote_protocol::{chain::ChainId, genesis::Genesis, header::Header};
+use shardnote_protocol::{
+    block::Block, certificate::Segment, chain::ChainId, genesis::Genesis, header::Header,
+};
 
 use crate::{
     ChainEntry, Point,
@@ -88,30 +90,56 @@ impl RecordedChain {
     /// `frame` must follow the tip.
     pub fn add_frame(&mut self, frame: Frame, cut_finder: &mut CutFinder) {
         for segment in &frame.segments {
-            let mut headers = segment.blocks.iter().map(|block| &block.header);
-            let last = headers
-                .clone()
-                .next_back()
-                .expect("a verified segment has a block");
-            let has_batch = |header: &&Header| {
-                (header.shard_summary()).is_some_and(|(_, summary)| summary.batch.is_some())
-            };
-            if let Some(header) = headers.rfind(has_batch) {
-                self.last_batch = Some(BatchBlock {
-                    height: header.height,
-                    timestamp_ms: header.context.timestamp_ms,
-                });
-            }
-            let mut cited_heights = std::mem::take(&mut self.entry.tip.cited_heights);
-            add_cited_heights(&mut cited_heights, &segment.blocks);
-            self.entry.tip = Point::new(last, cited_heights);
-            self.entry.has_certified_tip = segment.descendants.is_empty();
-            if self.entry.has_certified_tip {
-                cut_finder.add_point(last.chain, self.entry.tip.clone(), self.last_batch);
-            }
+            self.advance_tip(segment, cut_finder);
         }
         self.tip_header = Some(frame.last_header().clone());
         self.new_frames.payloads.push(frame.payload);
+    }
+
+    /// Gives `cut_finder` the restore point, and the blocks of the stored `segments` after it up to their first gap. If
+    /// that is before the tip, the tip follows as in [`Self::resume`].
+    pub fn add_stored_candidates(
+        &self,
+        chain: ChainId,
+        segments: impl Iterator<Item = Segment<Block>>,
+        cut_finder: &mut CutFinder,
+    ) {
+        let mut entry = self.entry.clone();
+        entry.tip = entry.restore_point.clone();
+        let mut replayed = Self::resume(chain, entry, cut_finder);
+        for segment in segments {
+            if segment.blocks[0].header.parent != replayed.tip().digest {
+                break;
+            }
+            replayed.advance_tip(&segment, cut_finder);
+        }
+        if replayed.tip().height < self.tip().height && self.entry.has_certified_tip {
+            cut_finder.add_point(chain, self.tip().clone(), self.last_batch);
+        }
+    }
+
+    fn advance_tip(&mut self, segment: &Segment<Block>, cut_finder: &mut CutFinder) {
+        let mut headers = segment.blocks.iter().map(|block| &block.header);
+        let last = headers
+            .clone()
+            .next_back()
+            .expect("a verified segment has a block");
+        let has_batch = |header: &&Header| {
+            (header.shard_summary()).is_some_and(|(_, summary)| summary.batch.is_some())
+        };
+        if let Some(header) = headers.rfind(has_batch) {
+            self.last_batch = Some(BatchBlock {
+                height: header.height,
+                timestamp_ms: header.context.timestamp_ms,
+            });
+        }
+        let mut cited_heights = std::mem::take(&mut self.entry.tip.cited_heights);
+        add_cited_heights(&mut cited_heights, &segment.blocks);
+        self.entry.tip = Point::new(last, cited_heights);
+        self.entry.has_certified_tip = segment.descendants.is_empty();
+        if self.entry.has_certified_tip {
+            cut_finder.add_point(last.chain, self.entry.tip.clone(), self.last_batch);
+        }
     }
 
     pub fn take_new_frames(&mut self) -> NewFrames {

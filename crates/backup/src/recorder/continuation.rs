@@ -2,10 +2,11 @@
 
 use std::collections::BTreeMap;
 
-use shardnote_protocol::{chain::ChainId, committee_tracker::CommitteeTracker, header::Header};
+use shardnote_history::slice_segment;
+use shardnote_protocol::{chain::ChainId, header::Header};
 
-use super::{RecordedChain, Recorder};
-use crate::{BackupError, FrameSource, Manifest, Point, source::download_frames, spans::SpanIndex};
+use super::{RecordedChain, Recorder, tip_search::TipSearch};
+use crate::{BackupError, Manifest, cut::CutFinder, spans::SpanIndex};
 
 impl Recorder {
     pub(super) fn has_lost_tip(&self, first_lost_views: &BTreeMap<ChainId, u64>) -> bool {
@@ -32,9 +33,13 @@ impl Recorder {
     ) -> Result<(), BackupError> {
         loop {
             self.manifest = self.find_continuable_manifest(sequence, &first_lost_views)?;
-            (self.chains, self.cut_finder) = Default::default();
+            (self.chains, self.cut_finder, self.resumed_changes) = Default::default();
             if let Some(manifest) = &self.manifest {
                 manifest.load_key_changes(&self.directory, &self.committees)?;
+                for &chain in manifest.chains.keys() {
+                    let changes = manifest.list_effective_changes(&self.directory, chain);
+                    self.resumed_changes.extend(changes);
+                }
                 for (&chain, entry) in manifest
                     .chains
                     .iter()
@@ -47,7 +52,13 @@ impl Recorder {
             }
             // The root's tip names the configuration.
             let root = ChainId::Root;
-            if !self.chains.contains_key(&root) || self.load_tip_header(root)?.is_some() {
+            if self.chains.contains_key(&root)
+                && let Err(search) = self.read_tip_header(root)?
+            {
+                let recorded = self.chains.get_mut(&root).expect("the root is listed");
+                recorded.tip_header = search.fetch_header()?;
+            }
+            if (self.chains.get(&root)).is_none_or(|recorded| recorded.tip_header.is_some()) {
                 self.open_recorded_chains();
                 return Ok(());
             }
@@ -82,85 +93,64 @@ impl Recorder {
         Ok(None)
     }
 
-    /// Returns the header of the tip of `chain`, from the sources if its file is damaged or missing. Returns
-    /// `None` if only the branch of a later record is available, and [`BackupError::Unrepaired`] if neither is.
-    pub(super) fn load_tip_header(
+    /// Returns the header of the tip of `chain`, or the search for it if its file is damaged or missing.
+    pub(super) fn read_tip_header(
         &mut self,
         chain: ChainId,
-    ) -> Result<Option<Header>, BackupError> {
+    ) -> Result<Result<Header, TipSearch>, BackupError> {
         let recorded = self
             .chains
             .get_mut(&chain)
             .expect("only listed chains have requests");
-        if let (None, Some(manifest)) = (&recorded.tip_header, &self.manifest) {
-            let tip = recorded.tip();
-            let index = SpanIndex::new(self.directory.clone(), manifest.sequence, Some(chain));
-            let stored = index.find_span(chain, tip.height).and_then(|span| {
-                let segments = self.directory.read_segments(&span)?.into_iter();
-                let block = segments.flat_map(|segment| segment.blocks).last();
-                let height = tip.height;
-                (block.map(|block| block.header))
-                    .filter(|header| header.compute_digest() == tip.digest)
-                    .ok_or(BackupError::MissingBlock { chain, height })
-            });
-            recorded.tip_header = match stored {
-                Ok(header) => Some(header),
-                Err(damage)
-                    if damage.is_lost_file()
-                        || matches!(damage, BackupError::MissingBlock { .. }) =>
-                {
-                    let sources = self.requests.list_sources();
-                    fetch_tip_header(sources, &self.committees, chain, tip).map_err(|cause| {
-                        BackupError::Unrepaired {
-                            damage: Box::new(damage),
-                            cause: Box::new(cause),
-                        }
-                    })?
-                }
-                Err(error) => return Err(error),
-            };
+        if let Some(header) = &recorded.tip_header {
+            return Ok(Ok(header.clone()));
         }
-        Ok(recorded.tip_header.clone())
-    }
-}
-
-/// Returns the header of the stored `tip`. If no source has it, returns `None` if one proves that a record has replaced it.
-fn fetch_tip_header<'a>(
-    sources: impl Iterator<Item = &'a dyn FrameSource>,
-    committees: &CommitteeTracker,
-    chain: ChainId,
-    tip: &Point,
-) -> Result<Option<Header>, BackupError> {
-    let replaces_tip = |header: &Header| {
-        let is_not_descendant = header.height <= tip.height || header.abandons_view(tip.view);
-        header.last_record().is_some()
-            && is_not_descendant
-            && header.context.timestamp_ms > tip.timestamp_ms
-    };
-    let (mut is_replaced, mut failures) = (false, Vec::new());
-    for source in sources {
-        let fetch_header = |height: u64| {
-            let heights = height.min(u64::MAX - 1)..height.saturating_add(1);
-            // Only the header is used, so the block may be pruned at any age.
-            let frames = download_frames(source, committees, chain, heights, u64::MAX)?;
-            Ok::<_, String>(frames[0].last_header().clone())
-        };
-        match fetch_header(tip.height) {
-            Ok(header) if header.compute_digest() == tip.digest => return Ok(Some(header)),
-            result => {
-                let offer = (source.fetch_tips().ok()).and_then(|mut tips| tips.remove(&chain));
-                let newest = (offer.filter(|offer| offer.height > 0))
-                    .and_then(|offer| fetch_header(offer.height).ok());
-                is_replaced |= result.iter().chain(&newest).any(replaces_tip);
-                let cause = result.err().unwrap_or("it has another branch".to_owned());
-                failures.push(format!("{}: {cause}", source.name()));
+        let manifest = (self.manifest.as_ref()).expect("only a resumed chain lacks its header");
+        let tip = recorded.tip();
+        let index = SpanIndex::new(self.directory.clone(), manifest.sequence, Some(chain));
+        let stored = index.find_span(chain, tip.height).and_then(|span| {
+            let segments = self.directory.read_segments(&span)?.into_iter();
+            let block = segments.flat_map(|segment| segment.blocks).last();
+            let height = tip.height;
+            (block.map(|block| block.header))
+                .filter(|header| header.compute_digest() == tip.digest)
+                .ok_or(BackupError::MissingBlock { chain, height })
+        });
+        match stored {
+            Ok(header) => Ok(Ok(recorded.tip_header.insert(header).clone())),
+            Err(damage)
+                if damage.is_lost_file() || matches!(damage, BackupError::MissingBlock { .. }) =>
+            {
+                Ok(Err(TipSearch {
+                    sources: self.requests.list_sources(),
+                    committees: self.committees.clone(),
+                    chain,
+                    tip: tip.clone(),
+                    damage,
+                }))
             }
+            Err(error) => Err(error),
         }
     }
-    is_replaced.then_some(None).ok_or(BackupError::NoSource {
-        chain,
-        first_height: tip.height,
-        last_height: tip.height,
-        failures,
-    })
+
+    /// Lets each stored block after a restore point become the next one. Otherwise only the tips and new blocks can,
+    /// which suffices while the chains grow. It must precede the first round, and follow each one that abandons blocks.
+    pub fn load_restore_candidates(&mut self) {
+        let Some(manifest) = &self.manifest else {
+            return;
+        };
+        let index = SpanIndex::new(self.directory.clone(), manifest.sequence, None);
+        self.cut_finder = CutFinder::default();
+        for (&chain, recorded) in &self.chains {
+            let first_height = recorded.entry.restore_point.height + 1;
+            // The scrub reports the damage.
+            let spans = index.list_spans(chain, first_height, &mut Vec::new());
+            let segments = (spans
+                .iter()
+                .map_while(|span| self.directory.read_segments(span).ok()))
+            .flatten()
+            .filter_map(|segment| slice_segment(&segment, &(first_height..u64::MAX)));
+            recorded.add_stored_candidates(chain, segments, &mut self.cut_finder);
+        }
+    }
 }

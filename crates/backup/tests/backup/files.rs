@@ -175,3 +175,64 @@ fn serves_the_blocks_after_the_restore_point_to_a_recovery() {
         assert!((frame.iter().flat_map(|segment| &segment.blocks)).eq(&blocks[expected_heights]));
     }
 }
+
+/// Release 0.4.0 stored each change of its network file, as this first recorder does.
+#[test]
+fn the_network_file_drops_a_stored_key_change_that_no_certificate_names() {
+    let mut test = TestBackup::new();
+    let mut changed_network = test.ledger.network.clone();
+    changed_network.replace_key(SHARD, 0, [7; 32]);
+    let committees = changed_network.create_tracker();
+    let id = committees.get_last_change(SHARD).unwrap();
+    committees.activate_change(SHARD, id, None).unwrap();
+    let mut recorder = Recorder::open(
+        test.get_directory(),
+        create_network(&changed_network),
+        &committees,
+        vec![Arc::new(LedgerSource::new(&test.ledger))],
+    )
+    .unwrap();
+    test.record_rounds(&mut recorder);
+    assert_eq!(recorder.manifest().unwrap().key_changes.len(), 1);
+    drop(recorder);
+    test.settle_payments(1);
+    test.record_ledger();
+    assert_eq!(test.read_network().key_changes, []);
+    test.open_backup().check_key_changes(SHARD, &[]).unwrap();
+
+    test.ledger.replace_keys(SHARD, 1);
+    test.settle_payments(1);
+    test.record_ledger();
+    test.assert_all_restored();
+    assert_eq!(
+        test.read_network().key_changes,
+        test.ledger.network.key_changes
+    );
+}
+
+/// The lost blocks of a shard hold the root's restore point before the configuration.
+#[test]
+fn a_network_file_without_an_undone_configuration_restores_a_backup_with_its_chains() {
+    let mut test = TestBackup::new();
+    let shard_height = test.record_ledger().chains[&SHARD].tip.height;
+    test.settle_payments(2);
+    let approved = test.ledger.network.propose_growth(&[0]);
+    test.ledger.record_configuration(&approved).unwrap();
+    test.settle_payments(2);
+    let mut source = LedgerSource::new(&test.ledger);
+    source.tip_heights.insert(SHARD, shard_height);
+    assert_eq!(test.record_from([source]).chains.len(), 6);
+    assert!(matches!(
+        test.open_backup().check_configurations(),
+        Err(BackupError::LaterConfiguration { number: 0 })
+    ));
+
+    let committees = CommitteeTracker::new(create_network(&test.ledger.network).genesis, &[]);
+    let backup = Backup::open(test.get_directory(), &committees, None, test.ledger.now_ms).unwrap();
+    backup.check_configurations().unwrap();
+    assert!(backup.list_damaged_files(true).is_empty());
+    assert_eq!(backup.manifest().chains.len(), 5);
+    for &chain in backup.manifest().chains.keys() {
+        (backup.restore_chain(chain, &MemoryStore::default(), None)).unwrap();
+    }
+}

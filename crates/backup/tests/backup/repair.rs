@@ -130,3 +130,57 @@ fn continues_before_a_damaged_tip_that_a_record_has_abandoned() {
         }
     }
 }
+
+/// The source has no block after increment 1, so it can repair only increment 0.
+#[test]
+fn a_damaged_newest_manifest_does_not_prevent_the_repair_of_older_increments() {
+    let mut test = TestBackup::new();
+    test.record_ledger();
+    test.settle_payments(1);
+    test.record_ledger();
+    let older = test.ledger.clone();
+    test.settle_payments(1);
+    test.record_ledger();
+    for sequence in [0, 2] {
+        damage_record(&test.get_directory().get_increment_path(sequence), 0);
+    }
+    test.ledger = older;
+    test.record_ledger();
+    assert_eq!(test.scrub_increments(&[&test.ledger]), [0u64; 0]);
+    test.assert_all_restored();
+}
+
+/// The zone's tip is damaged, and the second source has only the block before it.
+#[test]
+fn a_source_that_hangs_during_the_search_for_a_damaged_tip_delays_no_increment() {
+    let mut test = TestBackup::new();
+    test.record_ledger();
+    let mut lagging = LedgerSource::new(&test.ledger);
+    lagging.tip_heights.retain(|&chain, _| chain == ZONE);
+    test.settle_payments(1);
+    let base = test.ledger.clone();
+    test.record_ledger();
+    damage_record(&test.get_directory().get_increment_path(1), 2);
+    assert_eq!(test.scrub_increments(&[]), [1]);
+    let slow = sources::SlowSource::new(LedgerSource::new(&base));
+    let live = LiveSource::new(&base);
+    let mut recorder =
+        (test.open_recorder(vec![slow.clone(), Arc::new(lagging), live.clone()])).unwrap();
+    let (sender, receiver) = std::sync::mpsc::channel();
+    std::thread::spawn(move || {
+        for _ in 0..3 {
+            test.ledger.save_transactions(ShardId(1), &[]).unwrap();
+            live.set_ledger(&test.ledger);
+            let chain = ChainId::Shard(ShardId(1));
+            let height = test.ledger.chains[&chain].state.header.height;
+            test.record_until(&mut recorder, |recorder, round| {
+                recorder.manifest().unwrap().chains[&chain].tip.height == height
+                    && !round.is_truncated
+            });
+        }
+        sender.send(()).unwrap();
+    });
+    let result = receiver.recv_timeout(ROUND_TIMEOUT);
+    slow.release_requests();
+    result.expect("a round has waited for the slow source");
+}

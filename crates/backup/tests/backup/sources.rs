@@ -8,18 +8,22 @@ use super::*;
 const SHORT_TIMEOUT: Duration = Duration::from_millis(50);
 
 /// Lists its tips at once, and sends no block until it `is_released`.
-struct SlowSource {
+pub struct SlowSource {
     source: LedgerSource,
     is_released: AtomicBool,
 }
 
 impl SlowSource {
-    fn new(source: LedgerSource) -> Arc<Self> {
+    pub fn new(source: LedgerSource) -> Arc<Self> {
         let is_released = AtomicBool::new(false);
         Arc::new(Self {
             source,
             is_released,
         })
+    }
+
+    pub fn release_requests(&self) {
+        self.is_released.store(true, Ordering::Relaxed);
     }
 }
 
@@ -45,7 +49,7 @@ impl FrameSource for SlowSource {
 }
 
 impl TestBackup {
-    fn record_until(
+    pub fn record_until(
         &self,
         recorder: &mut Recorder,
         is_done: impl Fn(&Recorder, &Round) -> bool,
@@ -88,7 +92,7 @@ fn a_source_that_hangs_with_the_highest_tips_delays_no_block_of_another() {
         });
         test.assert_all_restored();
     }
-    slow.is_released.store(true, Ordering::Relaxed);
+    slow.release_requests();
 }
 
 /// The other source lags, so the backup is not current before the slow one has answered.
@@ -104,7 +108,7 @@ fn a_download_that_outlasts_its_round_is_kept() {
             .is_some_and(|manifest| manifest.chains.values().all(|entry| entry.tip.height == 1))
     });
     assert_eq!(round.current_chains, []);
-    slow.is_released.store(true, Ordering::Relaxed);
+    slow.release_requests();
     test.record_until(&mut recorder, |recorder, _| {
         test.has_all_restore_points(recorder)
     });
@@ -121,4 +125,30 @@ fn a_false_tip_does_not_add_a_pending_chain() {
     let mut boasting = LedgerSource::new(&test.ledger);
     boasting.tip_heights.insert(ChainId::Shard(ShardId(2)), 5);
     assert_eq!(test.record_from([boasting]).chains.len(), 5);
+}
+
+/// The first recorder gets the shards, and the second one the other chains. Those end 2 epochs earlier.
+#[test]
+fn survivors_that_are_added_in_two_runs_give_the_restore_points_of_one_run() {
+    let [expected, actual] = [1, 2].map(|run_count| {
+        let mut test = TestBackup::new();
+        test.record_ledger();
+        test.settle_payments(3);
+        let mut upper = LedgerSource::new(&test.ledger);
+        test.settle_payments(2);
+        let mut shards = LedgerSource::new(&test.ledger);
+        let is_shard = |chain: &ChainId| matches!(chain, ChainId::Shard(_));
+        upper.tip_heights.retain(|chain, _| !is_shard(chain));
+        shards.tip_heights.retain(|chain, _| is_shard(chain));
+        let sources: [Arc<dyn FrameSource>; 2] = [Arc::new(shards), Arc::new(upper)];
+        for sources in sources.chunks(2 / run_count) {
+            let mut recorder = test.open_recorder(sources.to_vec()).unwrap();
+            recorder.load_restore_candidates();
+            test.record_rounds(&mut recorder);
+        }
+        let chains = test.open_backup().manifest().chains.clone();
+        Vec::from_iter(chains.values().map(|entry| entry.restore_point.height))
+    });
+    assert_eq!(expected[0], 4);
+    assert_eq!(actual, expected);
 }

@@ -1,6 +1,11 @@
 //! Backups and data directories on this machine, as sources of a backup or a recovery.
 
-use std::{collections::BTreeMap, ops::Range, path::Path, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    ops::Range,
+    path::{Path, PathBuf},
+    sync::{Arc, Mutex, PoisonError},
+};
 
 use anyhow::{Context, Result};
 use shardnote_api::ChainTip;
@@ -101,6 +106,64 @@ fn open_histories(
     match first_error.filter(|_| histories.is_empty()) {
         Some(error) => Err(error.into()),
         None => Ok(histories),
+    }
+}
+
+/// A directory with the chains of all known configurations. Its own blocks, or those of another source, can record a
+/// further one, and before that it may hold no known chain at all.
+pub(super) struct DirectorySource {
+    name: String,
+    directory: PathBuf,
+    /// The recorder shares its genesis.
+    network: Network,
+    opened: Mutex<Option<OpenedDirectory>>,
+}
+
+struct OpenedDirectory {
+    configuration_number: u64,
+    result: Result<Arc<LocalSource>, String>,
+}
+
+impl DirectorySource {
+    pub fn new(directory: &Path, network: &Network) -> Self {
+        Self {
+            name: format!("directory={directory:?}"),
+            directory: directory.to_owned(),
+            network: network.clone(),
+            opened: Mutex::default(),
+        }
+    }
+
+    fn open_known_chains(&self) -> Result<Arc<LocalSource>, String> {
+        let mut guard = self.opened.lock().unwrap_or_else(PoisonError::into_inner);
+        let genesis = &self.network.genesis;
+        let configuration_number = genesis.newest_stamp().number;
+        guard.take_if(|opened| opened.configuration_number != configuration_number);
+        let opened = guard.get_or_insert_with(|| OpenedDirectory {
+            configuration_number,
+            result: LocalSource::open(&self.directory, &self.network, genesis.list_chains())
+                .map(Arc::new)
+                .map_err(|error| format!("{error:#}")),
+        });
+        opened.result.clone()
+    }
+}
+
+impl FrameSource for DirectorySource {
+    fn name(&self) -> &str {
+        &self.name
+    }
+
+    fn fetch_tips(&self) -> Result<BTreeMap<ChainId, ClaimedTip>, String> {
+        self.open_known_chains()?.fetch_tips()
+    }
+
+    fn fetch_frame(
+        &self,
+        chain: ChainId,
+        heights: Range<u64>,
+    ) -> Result<Vec<Segment<Block>>, String> {
+        self.open_known_chains()?.fetch_frame(chain, heights)
     }
 }
 

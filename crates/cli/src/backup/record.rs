@@ -37,7 +37,8 @@ use shardnote_protocol::{chain::ChainId, committee_tracker::CommitteeTracker, ne
 use tokio::{net::TcpListener, task::spawn_blocking};
 
 use super::{
-    LocalSource, describe_manifest, gateways::BlockingGateway, open_backup, scrub::Scrubber,
+    LocalSource, describe_manifest, directories::DirectorySource, gateways::BlockingGateway,
+    open_backup, scrub::Scrubber,
 };
 use crate::connection::Connection;
 
@@ -134,11 +135,7 @@ impl BackupJob {
     ) -> Result<Vec<Arc<dyn FrameSource>>> {
         let mut sources = Vec::<Arc<dyn FrameSource>>::new();
         for directory in &self.source_directories {
-            sources.push(Arc::new(LocalSource::open(
-                directory,
-                network,
-                network.genesis.list_chains(),
-            )?));
+            sources.push(Arc::new(DirectorySource::new(directory, network)));
         }
         let gateways = BlockingGateway::list_for_network(network, committees, &self.connection)?;
         sources.extend(gateways.into_iter().map(|gateway| Arc::new(gateway) as _));
@@ -205,8 +202,12 @@ impl BackupJob {
     /// Stores every block of the given directories. Those that cite lost blocks reach no restore point.
     fn record_directories(&self, recorder: &mut Recorder) -> Result<()> {
         let mut progress_time = Instant::now();
+        recorder.load_restore_candidates();
         loop {
             let round = self.record_increment(recorder)?;
+            if round.has_abandoned_blocks {
+                recorder.load_restore_candidates();
+            }
             if round.is_truncated || round.block_count > 0 {
                 progress_time = Instant::now();
             } else if !round.has_open_offer || progress_time.elapsed() > DOWNLOAD_TIMEOUT {

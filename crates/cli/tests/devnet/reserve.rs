@@ -249,6 +249,7 @@ fn commands_with_an_older_network_file_include_an_added_shard() {
     let devnet = TestDevnet::start_with_options("--shards 1 --gateways 1");
     let root = devnet.root.path();
     fs::copy(root.join("net/network.toml"), root.join("old.toml")).unwrap();
+    devnet.run("backup --network old.toml --to backup");
     devnet.run("devnet grow --dir net --shards 2");
     let fees = devnet.run(
         "reserve --dir fees collect-fees --network old.toml --mnemonics net/treasury/mnemonic",
@@ -279,4 +280,16 @@ fn commands_with_an_older_network_file_include_an_added_shard() {
     ));
     let approved = devnet.run("committee approve --network old.toml change.toml --key-file net/processes/shard-1-1/node.key");
     assert_eq!(approved["approval_count"], 1);
+
+    // The backup's network file is from before the growth, and the first survivor has only the added chain.
+    let processes = devnet.open();
+    processes
+        .kill_processes(processes.list_processes())
+        .unwrap();
+    let report = devnet.run(
+        "backup --network backup/network.toml --to backup --from net/data/shard-1-0 --from net/data/gateway-0",
+    );
+    assert_eq!(report["chains"][3]["chain"], "shard-1", "{report}");
+    assert!(report["chains"][3]["height"].as_u64() > Some(0), "{report}");
+    devnet.run("backup verify --from backup");
 }
