@@ -7,6 +7,7 @@ import signal
 import subprocess
 import threading
 import time
+import tomllib
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, contextmanager
@@ -28,6 +29,8 @@ FEE = 1
 # docs/faults.md: every process is current again within 60 epochs of the last fault.
 RECOVERY_EPOCH_COUNT = 60
 BACKFILL_EPOCH_COUNT = 180
+# docs/monitoring.md: a chain has stalled after 5 epochs without a block.
+STALL_EPOCH_COUNT = 7
 # Each signal, and the epochs until the next one.
 THROTTLE_STEPS = [(signal.SIGSTOP, 0.18), (signal.SIGCONT, 0.03)]
 
@@ -197,6 +200,15 @@ class Devnet:
     def get_process_directory(self, name: str) -> Path:
         return self.recorder.directory / NETWORK_DIRECTORY / "processes" / name
 
+    def get_key_file(self, name: str) -> str:
+        return f"{NETWORK_DIRECTORY}/processes/{name}/node.key"
+
+    def read_public_key(self, name: str) -> str:
+        """Returns the key with which the node `name` was created."""
+        path = self.recorder.directory / NETWORK_DIRECTORY / "devnet.toml"
+        rows = tomllib.loads(path.read_text())["processes"]
+        return next(str(row["member"]["public_key"]) for row in rows if row["name"] == name)
+
     def _get_data_directory(self, name: str) -> Path:
         return self.recorder.directory / NETWORK_DIRECTORY / "data" / name
 
@@ -233,6 +245,32 @@ class Devnet:
             for path in self._list_disk_paths(name):
                 shutil.move(self.recorder.directory / path, destination)
         self.recorder.record_event({"replaced_disks": self.list_processes()})
+
+    def restore_network(
+        self, backup: str, proposals: str, *options: str, network_file: str = NETWORK_FILE
+    ) -> Call:
+        """Runs steps 2 and 3 of docs/backup.md, and returns the last `recovery network`."""
+        nodes = [name for name in self._processes if name not in self.list_gateways()]
+
+        def restore_node(name: str) -> None:
+            config_file = self.get_process_directory(name) / "config.toml"
+            arguments = ["restore", "--from", backup, "--config", str(config_file), *options]
+            self.recorder.run_command(arguments).require_reply()
+
+        map_concurrently(restore_node, nodes)
+        self.restart_processes(nodes)
+        self.recorder.sleep_epochs(STALL_EPOCH_COUNT)
+        command = f"recovery network --proposals {proposals} --accept-unknown lost-log,silent"
+        command += f" --key-file {' '.join(map(self.get_key_file, nodes))}"
+        # The guide allows two turns.
+        arguments = [*command.split(), "--network", network_file]
+        self.recorder.run_command(arguments)
+        return self.recorder.run_command(arguments)
+
+    def start_restored_gateways(self) -> None:
+        self.restart_processes(self.list_gateways())
+        self.wait_until_recovered()
+        self.wait_until_ready(self.list_gateways())
 
     def _run_tool(self, *command: str | Path) -> None:
         subprocess.run(command, cwd=self.recorder.directory, check=True)

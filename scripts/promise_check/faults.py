@@ -10,6 +10,7 @@ from .devnet import (
     GATEWAY_COUNT,
     NETWORK_DIRECTORY,
     NETWORK_FILE,
+    STALL_EPOCH_COUNT,
     Devnet,
     list_nodes,
     map_concurrently,
@@ -20,8 +21,6 @@ from .scenario import OUTAGE_MARGIN_EPOCH_COUNT, Scenario
 from .workload import Workload
 
 OLD_NETWORK_FILE = "old-network.toml"
-# docs/monitoring.md: a chain has stalled after 5 epochs without a block.
-STALL_EPOCH_COUNT = 7
 # The load must outlast the outages, because its checker needs every chain at its end.
 LOAD_EPOCH_COUNT = 150
 
@@ -197,9 +196,6 @@ class FaultScenario(Scenario):
                 call = self._send_payment(*route)
                 self.expectations["growth"].expect_success(call, status="settled")
 
-    def _get_key_file(self, name: str) -> str:
-        return f"{NETWORK_DIRECTORY}/processes/{name}/node.key"
-
     def _run_quorum_loss(self) -> None:
         self._start_phase("4 nodes of shard-1 lose their vote logs; a record restarts the chain")
         expectations = self.expectations["quorum_loss"]
@@ -227,7 +223,7 @@ class FaultScenario(Scenario):
         for name in names[3:]:
             if name == names[-1]:
                 expectations.expect_failure(run_step("recovery apply proposal"))
-            options = f"--key-file {self._get_key_file(name)} --accept-unknown lost-log"
+            options = f"--key-file {self.devnet.get_key_file(name)} --accept-unknown lost-log"
             expectations.expect_success(run_step(f"recovery sign {options} proposal"))
         expectations.expect_success(run_step("recovery apply proposal"))
         self.devnet.wait_until_recovered()
@@ -257,27 +253,10 @@ class FaultScenario(Scenario):
         expectations.expect_success(self.devnet.inspect_network(f"backup --to {backup}"))
         call = self.recorder.run_command(["backup", "verify", "--from", backup])
         expectations.expect_success(call, ok=True)
-        names, gateways = self.devnet.list_processes(), self.devnet.list_gateways()
-        nodes = [name for name in names if name not in gateways]
-        self.devnet.send_signal(names, signal.SIGKILL)
+        self.devnet.send_signal(self.devnet.list_processes(), signal.SIGKILL)
         self.devnet.replace_disks()
-
-        def restore_node(name: str) -> None:
-            config_file = self.devnet.get_process_directory(name) / "config.toml"
-            arguments = ["restore", "--from", backup, "--config", str(config_file)]
-            self.recorder.run_command(arguments).require_reply()
-
-        map_concurrently(restore_node, nodes)
-        self.devnet.restart_processes(nodes)
-        self.recorder.sleep_epochs(STALL_EPOCH_COUNT)
-        command = "recovery network --proposals proposals --accept-unknown lost-log,silent"
-        command += f" --key-file {' '.join(map(self._get_key_file, nodes))}"
-        # docs/backup.md allows two turns.
-        self.devnet.inspect_network(command)
-        expectations.expect_success(self.devnet.inspect_network(command))
-        self.devnet.restart_processes(gateways)
-        self.devnet.wait_until_recovered()
-        self.devnet.wait_until_ready(gateways)
+        expectations.expect_success(self.devnet.restore_network(backup, "proposals"))
+        self.devnet.start_restored_gateways()
         collector = self.collector.restore_copy("restored")
         balance = self.closing_snapshots[self.collector.name].balance["private"]
         expectations.expect_success(collector.run_action("balance"), private=balance)

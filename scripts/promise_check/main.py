@@ -29,6 +29,7 @@ from .outcomes import (
 from .privacy import check_privacy
 from .recorder import Cases, Json, Recorder, ScenarioError
 from .refunds import RefundWorkload
+from .restores import RestoreSequence
 from .scenario import Scenario
 from .soak import MIN_SOAK_EPOCH_COUNT, Soak
 from .upgrade import UpgradeScenario
@@ -75,6 +76,11 @@ def parse_arguments() -> argparse.Namespace:
         help="inject no fault, and check for this long that every process's memory levels off below its bound",
     )
     parser.add_argument(
+        "--restore-events",
+        type=int,
+        help="draw this many backups, damages, key changes, growths and restores; needs --load-rate 0",
+    )
+    parser.add_argument(
         "--workloads",
         nargs="*",
         choices=list(WORKLOADS),
@@ -84,6 +90,8 @@ def parse_arguments() -> argparse.Namespace:
     arguments = parser.parse_args()
     if arguments.base_port and arguments.load_rate:
         parser.error(f"--base-port needs --load-rate 0, but load_rate={arguments.load_rate}")
+    if arguments.restore_events and (arguments.load_rate or arguments.separate_roles):
+        parser.error("--restore-events needs --load-rate 0, and excludes --separate-roles")
     if WebWorkload.name in arguments.workloads and arguments.load_rate:
         parser.error("the web wallet refuses a benchmark network; pass --load-rate 0")
     if arguments.soak_epochs and arguments.soak_epochs < MIN_SOAK_EPOCH_COUNT:
@@ -175,9 +183,11 @@ def run_check() -> int:
 
     signal.signal(signal.SIGTERM, interrupt_run)
     devnet = Devnet(recorder, arguments.load_rate, arguments.separate_roles)
-    scenario: Scenario | Soak
+    scenario: Scenario | Soak | RestoreSequence
     if arguments.soak_epochs:
         scenario = Soak(devnet, arguments.seed, arguments.soak_epochs)
+    elif arguments.restore_events:
+        scenario = RestoreSequence(devnet, arguments.seed, arguments.restore_events)
     elif arguments.upgrade_from:
         scenario = UpgradeScenario(devnet, arguments.seed, arguments.upgrade_from.resolve())
     else:
@@ -194,7 +204,9 @@ def run_check() -> int:
         finally:
             devnet.try_action("down")
         report |= (
-            scenario.build_report() if isinstance(scenario, Soak) else evaluate_promises(scenario)
+            evaluate_promises(scenario)
+            if isinstance(scenario, Scenario)
+            else scenario.build_report()
         )
     except ScenarioError as error:
         report |= {"ok": False, "error": str(error)}

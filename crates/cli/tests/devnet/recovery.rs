@@ -9,6 +9,7 @@ use std::{
 
 use serde_json::{Value, json};
 use shardnote_devnet::Process;
+use shardnote_faults::{Field, Shim};
 use shardnote_node::{NodeConfig, list_log_paths};
 use shardnote_protocol::chain::{ChainId, ShardId, ZoneId};
 
@@ -174,4 +175,48 @@ fn a_signed_record_undoes_only_a_payment_that_unknown_sources_hold() {
             .success()
     );
     assert_eq!(test.fetch_balance("restored"), "25.00");
+}
+
+/// The disks of 4 nodes fill after the proposal. One gets space before it signs, and 3 only after the record.
+#[test]
+fn a_recovery_completes_beside_nodes_with_full_disks() {
+    let test = TestDevnet::start_with_options("--shards 1 --gateways 1");
+    let payee = test.create_wallet("payee", 0);
+    let fund_command = format!("devnet fund --dir net --to {payee} --amount 3");
+    test.run(&fund_command);
+    let (mut devnet, shim) = (test.open(), Shim::compile().unwrap());
+    shim.install(&mut devnet).unwrap();
+    let nodes = list_nodes(&test, SHARD);
+    devnet.kill_processes(&nodes).unwrap();
+    delete_logs(&test, &nodes[..4]);
+    for node in &nodes {
+        devnet.start_process(node).unwrap();
+    }
+    test.wait_for_condition("all nodes answer", || {
+        nodes.iter().all(|node| node.fetch_page("/health").is_ok())
+    });
+    repeat_command(
+        &test,
+        &format!("recovery propose {COMMON} --chain shard-0 proposal.bin"),
+    );
+    let set_disks_full = |nodes: &[Process], is_full: bool| {
+        for node in nodes {
+            (shim.set_field(&node.name, Field::IsDiskFull, is_full.into())).unwrap();
+        }
+    };
+    let format_command = |node| format_sign_command(node, "lost-log,silent");
+    set_disks_full(&nodes[6..], true);
+    for node in &nodes[..6] {
+        repeat_command(&test, &format_command(node));
+    }
+    set_disks_full(&nodes[6..7], false);
+    repeat_command(&test, &format_command(&nodes[6]));
+    repeat_command(&test, &format!("recovery apply {COMMON} proposal.bin"));
+
+    set_disks_full(&nodes[7..], false);
+    let now_ms = shardnote_command::get_unix_time_ms();
+    shardnote_command::block_on(devnet.wait_until_ready(&nodes, now_ms)).unwrap();
+    test.run(&fund_command);
+    assert_eq!(test.fetch_balance("payee"), "6.00");
+    assert_eq!(test.run("audit --network net/network.toml")["ok"], true);
 }
