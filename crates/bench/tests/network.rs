@@ -42,6 +42,24 @@ fn nodes_trust_the_authority_of_their_gateways() {
     assert_eq!(authorities, vec![expected; 30]);
 }
 
+#[test]
+fn base_port_without_hosts_is_refused() {
+    let root = tempfile::tempdir().unwrap();
+    for extra_arguments in [&[][..], &["--gateways", "2"]] {
+        let output = Command::new(get_bench_path())
+            .args(["network", "generate", "--base-port", "9000", "--dir"])
+            .arg(root.path().join("network"))
+            .args(extra_arguments)
+            .output()
+            .unwrap();
+        let message = String::from_utf8_lossy(&output.stderr);
+        assert!(
+            !output.status.success() && message.contains("--base-port"),
+            "{output:?}"
+        );
+    }
+}
+
 /// Rule GEN-2. The flag would break the scripts that monitor a benchmark, and these commands move no money.
 ///
 /// Trigger: `status`, `audit` or another operator's command reads a benchmark network.

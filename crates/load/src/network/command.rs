@@ -24,6 +24,10 @@ use super::{
 };
 use crate::{metrics_client::MetricsClient, node_metrics::MetricsSnapshot};
 
+/// The arguments that a host list replaces.
+const LOOPBACK_ARGUMENTS: [&str; 4] =
+    ["gateway_count", "serving_count", "copy_count", "sync_count"];
+
 /// The subcommands of `shardnote-bench network`. None of them contacts another host's shell.
 #[derive(Subcommand)]
 pub enum NetworkCommand {
@@ -33,10 +37,11 @@ pub enum NetworkCommand {
         #[arg(long = "dir")]
         directory: PathBuf,
         /// Lines of "HOST [node|gateway|shard-gateway|serving|ingest|sync] [operator=INDEX] [site=NAME]" [default: this machine]
-        #[arg(long = "hosts", value_name = "FILE", conflicts_with_all = ["gateway_count", "serving_count", "copy_count", "sync_count"])]
+        #[arg(long = "hosts", value_name = "FILE", conflicts_with_all = LOOPBACK_ARGUMENTS)]
         hosts_path: Option<PathBuf>,
         /// The first of the consecutive ports on the hosts, 2 for each process
-        #[arg(long, default_value_t = 7000, requires = "hosts_path")]
+        // Clap waives `requires` beside an argument that conflicts with the required one.
+        #[arg(long, default_value_t = 7000, requires = "hosts_path", conflicts_with_all = LOOPBACK_ARGUMENTS)]
         base_port: u16,
         #[command(flatten)]
         settings: NetworkSettings,
