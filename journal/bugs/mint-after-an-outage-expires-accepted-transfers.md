@@ -6,11 +6,18 @@ refused as expired. That is about half a second of the load. They include same-s
 **Cause.** A shard without its zone mints nothing, so its blocks keep the ledger time of their last seal, while the root's advances. The next mint moves
 the shard's ledger time by the whole outage. By ANCHOR-3, that expires every earlier anchor once the outage is longer than `anchor_window`.
 
-**Open.** No money is lost: the payment is `failed`, and its id can be paid again. `the_first_mint_after_a_long_outage_expires_no_transfer`
-shows it.
+**Fix.** Rule RELAY-2: while its zone relays nothing, a shard takes a seal from a gateway every 40 epochs. Its ledger time then never steps by more
+than about two thirds of `anchor_window`. No consensus rule changes. The earlier options all tried to soften the step, and none to avoid it.
 
-| Option | Finding |
+**Test.** `the_first_mint_after_a_long_outage_expires_no_transfer`. Its nodes had no gateway, and now have one that serves the root's newest block.
+
+**Cost.** While the root is down, each shard node asks every gateway for its status once in 40 epochs.
+
+**What remains.** A step still expires the anchors that are older than the rest of the window, which is at least 38 epochs. If no gateway has had a
+new seal either, the step is as long as before. A wallet proves a private payment again when that happens, and reports a clear transfer as `failed`.
+
+| Rejected | Finding |
 |---|---|
-| The leader saves its pool before it mints | Under load the pool is never empty, and transactions that are still being proved expire anyway |
+| The leader saves its pool before it mints | Under load the pool is never empty unless nodes refuse, and transactions that are still being proved expire anyway |
 | The shard mints older seals first, in steps below `anchor_window` | A node keeps only the newest seal. Each step must last as long as a payer's confirmation, so an outage of an hour would delay cross-shard payments by minutes |
 | ANCHOR-3 ignores such a jump | REQ-2 calls an invoice `unpaid` by that rule, so a payment could follow a final `unpaid` |

@@ -31,7 +31,7 @@ pub struct NodeInputs {
     pub history: Arc<History>,
     /// On a zone, for its [`RootArchive`].
     pub root_history: Option<Arc<History>>,
-    /// Asked for their newest block at each start, and for the blocks that no peer has.
+    /// Asked for their newest block at each start, and for the blocks and seals that no peer has.
     pub gateways: Vec<GatewayClient>,
     pub log_files: Arc<dyn LogFiles>,
     /// On a zone, for its [`BatchStore`]. The log relies on them, so they are beside it.
@@ -56,6 +56,7 @@ pub struct ServiceInputs {
     pub root_archive: Arc<RootArchive>,
     pub batches: Arc<BatchStore>,
     pub peers: Arc<PeerTable>,
+    pub gateways: Vec<GatewayClient>,
     /// How many verification jobs may run in parallel.
     pub worker_count: usize,
     /// Reaches the own committee.
@@ -160,6 +161,7 @@ pub fn start_node<E: Runtime, S, F: Display>(
         root_archive: root_archive.clone(),
         batches: batches.clone(),
         peers: peers.clone(),
+        gateways: inputs.gateways.clone(),
         worker_count: inputs.worker_count,
         gossip: open_channel(ChannelId::Gossip, committee),
         delivery: open_channel(ChannelId::Delivery, &membership.neighbors),

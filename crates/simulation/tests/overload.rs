@@ -4,23 +4,29 @@ use std::{
     collections::BTreeMap,
     ops::Range,
     sync::{
-        Arc, LazyLock,
+        Arc, LazyLock, OnceLock,
         atomic::{AtomicU64, Ordering},
         mpsc,
     },
     time::Duration,
 };
 
+use bytes::Bytes;
 use commonware_runtime::{Clock, Runner, Spawner, Supervisor};
 use commonware_utils::SystemTimeExt;
 use futures::future::BoxFuture;
+use prost::Message;
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
-use shardnote_api::{NodeHandler, SubmitErrorCode, SubmitOrigin};
+use shardnote_api::{
+    ApiError, GatewayClient, NodeHandler, ResponseStream, SubmitErrorCode, SubmitOrigin, Transport,
+    proto::Payload,
+};
 use shardnote_ledger::{BlockBuilder, ChainState};
 use shardnote_load::simulator::Simulator;
 use shardnote_node::{
-    Backlog, EntrySource, NodeHandle, NodeInputs, Parent, PeerId, ServiceInputs, start_services,
+    Backlog, EntrySource, FinalizedChain, NodeHandle, NodeInputs, Parent, PeerId, ServiceInputs,
+    start_services,
     testing::{
         Cluster, DEFAULT_LINK, NodeContext, Pauses, cap_connections, create_runner, list_peers,
     },
@@ -30,6 +36,7 @@ use shardnote_protocol::{
     amount::Amount,
     block::{Block, Body},
     chain::{ChainId, ShardId, ZoneId},
+    compact::NetworkStatus,
     field::FieldElement,
     genesis::CircuitKeys,
     header::Header,
@@ -104,6 +111,45 @@ impl EntrySource for ThrottledSource {
     }
 }
 
+/// A gateway that serves only the newest block of a root node.
+#[derive(Default)]
+struct StatusGateway(OnceLock<FinalizedChain>);
+
+impl Transport for StatusGateway {
+    fn call(
+        &self,
+        method: &'static str,
+        _: Bytes,
+        _: Duration,
+    ) -> BoxFuture<'_, Result<Bytes, ApiError>> {
+        let read_status = |root: &FinalizedChain| {
+            let height = root.head().height();
+            NetworkStatus::from_body(
+                root.read_header_proof(height)?,
+                &root.read_block(height)?.body,
+            )
+        };
+        let root = self
+            .0
+            .get()
+            .filter(|_| method.ends_with("/GetNetworkStatus"));
+        let detail = format!("the test gateway has no answer to method={method}");
+        let response = (root.and_then(read_status))
+            .map(|status| Payload::from_value(&status).encode_to_vec().into());
+        Box::pin(std::future::ready(
+            response.ok_or(ApiError::NotFound { detail }),
+        ))
+    }
+
+    fn open_stream(
+        &self,
+        method: &'static str,
+        _: Bytes,
+    ) -> BoxFuture<'_, Result<ResponseStream<Bytes>, ApiError>> {
+        panic!("a node opens no stream, but called method={method}")
+    }
+}
+
 /// One submission. The delays are from the submission to the timestamp of a block.
 #[derive(Debug)]
 struct Record {
@@ -137,6 +183,8 @@ struct Conditions {
     /// How many blocks before its node's newest each transaction is anchored. `None` is the first anchor.
     anchor_depth: Option<u64>,
     anchor_window_ms: Option<u64>,
+    /// Whether the nodes reach a [`StatusGateway`].
+    has_gateway: bool,
     /// Added to the seed of the scheduler.
     seed_offset: u64,
 }
@@ -196,13 +244,21 @@ fn run_traffic_under(
     create_runner(1 + conditions.seed_offset).start(|context| async move {
         let factory = Arc::new(start_node_services);
         let mut cluster = Cluster::new(context.child("cluster"), network, factory).await;
+        let gateway = Arc::new(StatusGateway::default());
+        let client = GatewayClient::from_transport(gateway.clone(), cluster.network.genesis.id());
         for peer in chains.iter().copied().flat_map(list_peers) {
-            let limit_rate = |inputs: &mut NodeInputs| {
+            let modify_inputs = |inputs: &mut NodeInputs| {
+                inputs
+                    .gateways
+                    .extend(conditions.has_gateway.then(|| client.clone()));
                 if let Some(rate) = conditions.connection_bytes_per_second {
                     cap_connections(context.child("cap"), &mut inputs.transport, rate);
                 }
             };
-            cluster.start_modified_node(peer, limit_rate).await;
+            cluster.start_modified_node(peer, modify_inputs).await;
+            if peer.chain == ChainId::Root {
+                gateway.0.get_or_init(|| cluster.nodes[&peer].chain.clone());
+            }
         }
         // Rule START-1 waits 2 s for the chains that do not run.
         context.sleep(Duration::from_secs(5)).await;
@@ -508,16 +564,16 @@ fn a_transfer_is_refused_or_settles_in_time_while_a_backlog_drains() {
     );
 }
 
-/// `parent` is away for 12 s, and takes 2.4 times the shard's traffic. Each transaction has the newest
-/// anchor. All are saved at once, and 10 s after the return they are minted in time again.
-fn assert_catch_up_refuses_no_same_shard_transfer(parent: ChainId) {
+/// `parent` is away for 12 s, and takes 2.4 times the shard's traffic. Each transaction is anchored
+/// `anchor_depth` blocks before the newest. All are saved at once, and 10 s after the return they are minted in time again.
+fn assert_catch_up_refuses_no_same_shard_transfer(parent: ChainId, anchor_depth: u64) {
     let conditions = Conditions {
         shard_count: 1,
         zone_count: 1,
         throttle: Some((parent, 480)),
         cut_off_peers: list_peers(parent).collect(),
         cut_off_ticks: 60..300,
-        anchor_depth: Some(0),
+        anchor_depth: Some(anchor_depth),
         ..Conditions::default()
     };
     let records = run_traffic_under(conditions, &list_chains(1), 540, |_| {
@@ -531,20 +587,22 @@ fn assert_catch_up_refuses_no_same_shard_transfer(parent: ChainId) {
 
 #[test]
 fn the_backlog_of_a_zone_refuses_no_same_shard_transfer() {
-    assert_catch_up_refuses_no_same_shard_transfer(ZONE);
+    assert_catch_up_refuses_no_same_shard_transfer(ZONE, 0);
 }
 
 #[test]
 fn the_backlog_of_the_root_refuses_no_same_shard_transfer() {
-    assert_catch_up_refuses_no_same_shard_transfer(ChainId::Root);
+    assert_catch_up_refuses_no_same_shard_transfer(ChainId::Root, 0);
 }
 
-/// Known issue: the first mint moves the shard's ledger time by the whole outage (rule ANCHOR-3).
-///
-/// Trigger: A zone returns after more than `anchor_window`.
-/// Effect: The transfers that are being proved or saved on its shards at that moment expire, and must be paid again.
+/// The first seal after a stall adds only 2 epochs of active time, so its shards' mints do not look late.
 #[test]
-#[should_panic(expected = "a transaction has expired after the outage")]
+fn the_backlog_of_the_root_refuses_no_anchor_from_just_after_its_return() {
+    assert_catch_up_refuses_no_same_shard_transfer(ChainId::Root, 40);
+}
+
+/// Rule RELAY-2. The zone is away for 16 s, and one mint of all that time would expire every anchor.
+#[test]
 fn the_first_mint_after_a_long_outage_expires_no_transfer() {
     let conditions = Conditions {
         shard_count: 1,
@@ -553,6 +611,7 @@ fn the_first_mint_after_a_long_outage_expires_no_transfer() {
         cut_off_ticks: 0..320,
         anchor_depth: Some(16),
         anchor_window_ms: Some(10_000),
+        has_gateway: true,
         ..Conditions::default()
     };
     run_traffic_under(conditions, &list_chains(1), 400, |_| {
