@@ -73,8 +73,7 @@ Models that reviewed the node found these by reading. Each has a test that requi
 | A replaced key counts for up to 2^20 blocks | `a_replaced_key_is_refused_soon_after_a_quorum_has_applied_its_change` | A shorter transition halted 10 of 24 simulation seeds, because nodes that have not applied the change still certify with the old key. It needs the same header field |
 | A chain cannot cite a committee that is more than 64 changes ahead of its record | `cites_a_committee_that_is_70_changes_ahead_of_the_record` | A higher limit only moves the fault. Blocks would need an entry that records changes without a certificate, which is unsafe while abandoned changes are valid |
 
-New addresses are still not announced, so two nodes that have both moved need a current network file
-(`two_moved_nodes_connect_without_a_current_network_file`).
+Two nodes that had both moved needed a current network file. That is [fixed](moved-nodes-do-not-connect.md).
 
 After 4 lost logs a chain waits for its operators (`a_chain_continues_without_its_operators_after_four_lost_logs`). No automatic rule is
 safe: the 4 and 3 Byzantine members may have finalized a block that no other node has seen.

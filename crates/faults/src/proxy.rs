@@ -98,7 +98,10 @@ impl Proxy {
                 let is_neighbor = source.chain == target.chain
                     || genesis.get_parent(source.chain) == Some(target.chain)
                     || genesis.get_parent(target.chain) == Some(source.chain);
-                if is_neighbor && source != target {
+                if source == target {
+                    // Rule SEAT-9: the neighbors would dial the node's own address, past the proxy.
+                    endpoint.peer_address.clear();
+                } else if is_neighbor {
                     let address = endpoint.peer_address.parse()?;
                     let address = proxy.add_route(source.public_key, target.public_key, address)?;
                     endpoint.peer_address = match uses_host_names {

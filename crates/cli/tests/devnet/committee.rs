@@ -3,7 +3,7 @@
 use std::{
     fs,
     io::{Read, Write},
-    net::TcpStream,
+    net::{SocketAddr, TcpStream},
     path::Path,
     thread,
     time::Duration,
@@ -312,29 +312,44 @@ fn four_changes_without_a_restart_invalidate_no_block() {
     assert_eq!(devnet.run("audit --network changed.toml")["ok"], true);
 }
 
-/// Known issue: no node announces its address, so each of the two dials the other's old one.
-///
-/// Trigger: Two nodes of a committee move to new addresses.
-/// Effect: They find each other only with a current network file.
+/// Moves the node to another loopback address, which only its own copy of the network file has.
+fn move_node(devnet: &TestDevnet, name: &str) {
+    let old_address = read_node_config(devnet, name).peer_listen_address;
+    let new_address = SocketAddr::from(([127, 0, 0, 2], old_address.port()));
+    let replace_address = |path: &Path| {
+        let text = fs::read_to_string(path).unwrap();
+        let [old, new] = [old_address, new_address].map(|address| format!("\"{address}\""));
+        assert!(text.contains(&old), "path={path:?} lacks address={old}");
+        text.replace(&old, &new)
+    };
+    let directory = devnet.root.path().join("net/processes").join(name);
+    let network = replace_address(&devnet.root.path().join("net/network.toml"));
+    fs::write(directory.join("network.toml"), network).unwrap();
+    let config_path = directory.join("config.toml");
+    let mut config: NodeConfig = toml::from_str(&replace_address(&config_path)).unwrap();
+    config.network_file = "network.toml".into();
+    fs::write(config_path, toml::to_string(&config).unwrap()).unwrap();
+}
+
+/// Rule SEAT-9. The network file of each of the two has the old address of the other.
 #[test]
-#[should_panic(expected = "the moved nodes are not connected")]
 fn two_moved_nodes_connect_without_a_current_network_file() {
     let devnet = TestDevnet::start_with_options("--shards 1 --gateways 1");
     kill_root_nodes(&devnet, &[0, 1]);
     for index in [0, 1] {
-        move_peer_address(&devnet, &format!("root-{index}"));
+        move_node(&devnet, &format!("root-{index}"));
         start_root_node(&devnet, index);
     }
     let key = devnet.open().network().genesis.root.members[1];
-    let wait_for_connection = |name, attempt_count| {
-        (0..attempt_count).any(|_| {
+    let wait_for_connection = |name| {
+        (0..600).any(|_| {
             thread::sleep(Duration::from_millis(200));
             is_connected(&devnet, name, &key)
         })
     };
-    assert!(wait_for_connection("root-2", 600), "root-1 does not dial");
+    assert!(wait_for_connection("root-2"), "root-1 does not dial");
     assert!(
-        wait_for_connection("root-0", 25),
+        wait_for_connection("root-0"),
         "the moved nodes are not connected"
     );
 }

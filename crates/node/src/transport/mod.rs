@@ -3,6 +3,7 @@
 //! A node is connected to its own committee, its parent committee and its child committees. Only the
 //! delivery channel leaves the own committee.
 
+mod addresses;
 mod authenticated;
 mod budget;
 mod channel;

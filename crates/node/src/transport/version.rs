@@ -1,9 +1,11 @@
-//! Compares protocol versions in the first encrypted frame of a connection (rule VERSION-1).
+//! Compares protocol versions in the first encrypted frame of a connection (rule VERSION-1). The rest
+//! of that frame belongs to the [`AddressBook`].
 
+use super::addresses::AddressBook;
 use crate::membership::{PeerDirectory, PeerId};
 use bytes::{Buf, Bytes};
 use commonware_cryptography::ed25519::PublicKey;
-use commonware_runtime::{Clock, Sink, Stream};
+use commonware_runtime::{Clock, IoBufs, Sink, Stream};
 use commonware_stream::{Receiver, Sender, Upgrader};
 use commonware_utils::sync::Mutex;
 use rand::CryptoRng;
@@ -18,6 +20,21 @@ const GREETING_PREFIX: &[u8] = b"shardnote";
 pub(super) struct VersionedUpgrader<U> {
     upgrader: U,
     log: Arc<RefusalLog>,
+    address_book: Arc<AddressBook>,
+}
+
+/// The receiver of a connection that the [`AddressBook`] counts as open.
+pub(super) struct GreetedReceiver<R> {
+    receiver: R,
+    _connection: Option<Arc<()>>,
+}
+
+impl<R: Receiver> Receiver for GreetedReceiver<R> {
+    type Error = R::Error;
+
+    fn recv(&mut self) -> impl Future<Output = Result<IoBufs, R::Error>> + Send {
+        self.receiver.recv()
+    }
 }
 
 /// Logs the refusal of a peer once, however often it reconnects.
@@ -45,46 +62,66 @@ pub(super) enum VersionedUpgradeError<E> {
 }
 
 impl<U> VersionedUpgrader<U> {
-    pub fn new(upgrader: U, neighbors: Arc<PeerDirectory>) -> Self {
+    pub fn new(upgrader: U, neighbors: Arc<PeerDirectory>, address_book: Arc<AddressBook>) -> Self {
         let log = Arc::new(RefusalLog {
             neighbors,
             last_errors: Mutex::default(),
         });
-        Self { upgrader, log }
+        Self {
+            upgrader,
+            log,
+            address_book,
+        }
     }
 }
 
 impl RefusalLog {
-    fn record_result(
-        &self,
-        key: &PublicKey,
-        result: Result<(), GreetingError>,
-    ) -> Result<(), GreetingError> {
-        if let Some(peer) = self.neighbors.find_peer(key)
-            && self.last_errors.lock().insert(peer, result.err()) != Some(result.err())
-            && let Err(error) = result
+    fn record_result(&self, peer: PeerId, error: Option<GreetingError>) {
+        if self.last_errors.lock().insert(peer, error) != Some(error)
+            && let Some(error) = error
         {
             tracing::warn!(%peer, %error, "cannot connect to a peer");
         }
-        result
     }
 }
 
+async fn greet_peer<R: Receiver>(
+    (log, address_book): (&RefusalLog, &AddressBook),
+    key: &PublicKey,
+    sender: &mut impl Sender,
+    mut receiver: R,
+) -> Result<GreetedReceiver<R>, GreetingError> {
+    let peer = log.neighbors.find_peer(key);
+    let suffix = peer.map_or(Vec::new(), |peer| address_book.encode_addresses(peer));
+    let result = exchange_greetings(sender, &mut receiver, &suffix).await;
+    if let Some(peer) = peer {
+        log.record_result(peer, result.as_ref().err().copied());
+    }
+    let suffix = result?;
+    Ok(GreetedReceiver {
+        receiver,
+        _connection: peer.map(|peer| address_book.record_greeting(peer, &suffix)),
+    })
+}
+
+/// Sends `suffix` after the version, and returns that of the peer.
 async fn exchange_greetings(
     sender: &mut impl Sender,
     receiver: &mut impl Receiver,
-) -> Result<(), GreetingError> {
-    let greeting = Bytes::from([GREETING_PREFIX, &PROTOCOL_VERSION.to_le_bytes()].concat());
+    suffix: &[u8],
+) -> Result<Vec<u8>, GreetingError> {
+    let greeting = Bytes::from([GREETING_PREFIX, &PROTOCOL_VERSION.to_le_bytes(), suffix].concat());
     // If the peer has already closed the connection, its greeting may still tell why.
     let sent = sender.send(greeting).await;
     let mut frame = receiver.recv().await.map_err(|_| GreetingError::Closed)?;
     let frame = frame.copy_to_bytes(frame.remaining());
-    let version = (frame
+    let (version, peer_suffix) = (frame
         .strip_prefix(GREETING_PREFIX)
-        .and_then(<[u8]>::first_chunk))
+        .and_then(<[u8]>::split_first_chunk))
     .ok_or(GreetingError::Malformed)?;
     check_protocol_version(u32::from_le_bytes(*version), "local node", "peer")?;
-    sent.map_err(|_| GreetingError::Closed)
+    sent.map_err(|_| GreetingError::Closed)?;
+    Ok(peer_suffix.to_vec())
 }
 
 impl<U: Upgrader<PublicKey = PublicKey>> Upgrader for VersionedUpgrader<U> {
@@ -93,7 +130,7 @@ impl<U: Upgrader<PublicKey = PublicKey>> Upgrader for VersionedUpgrader<U> {
     type PublicKey = PublicKey;
     type Error = VersionedUpgradeError<U::Error>;
     type Sender<I: Stream, O: Sink> = U::Sender<I, O>;
-    type Receiver<I: Stream, O: Sink> = U::Receiver<I, O>;
+    type Receiver<I: Stream, O: Sink> = GreetedReceiver<U::Receiver<I, O>>;
 
     fn public_key(&self) -> PublicKey {
         self.upgrader.public_key()
@@ -109,8 +146,9 @@ impl<U: Upgrader<PublicKey = PublicKey>> Upgrader for VersionedUpgrader<U> {
         sink: O,
     ) -> Result<(Self::Sender<I, O>, Self::Receiver<I, O>), Self::Error> {
         let upgrade = (self.upgrader).dial(context, namespace, max_size, key.clone(), stream, sink);
-        let (mut sender, mut receiver) = upgrade.await.map_err(VersionedUpgradeError::Handshake)?;
-        (self.log).record_result(&key, exchange_greetings(&mut sender, &mut receiver).await)?;
+        let (mut sender, receiver) = upgrade.await.map_err(VersionedUpgradeError::Handshake)?;
+        let receiver =
+            greet_peer((&self.log, &self.address_book), &key, &mut sender, receiver).await?;
         Ok((sender, receiver))
     }
 
@@ -131,9 +169,10 @@ impl<U: Upgrader<PublicKey = PublicKey>> Upgrader for VersionedUpgrader<U> {
         F: Future<Output = bool> + Send,
     {
         let upgrade = (self.upgrader).listen(context, namespace, max_size, bouncer, stream, sink);
-        let (key, mut sender, mut receiver) =
+        let (key, mut sender, receiver) =
             upgrade.await.map_err(VersionedUpgradeError::Handshake)?;
-        (self.log).record_result(&key, exchange_greetings(&mut sender, &mut receiver).await)?;
+        let receiver =
+            greet_peer((&self.log, &self.address_book), &key, &mut sender, receiver).await?;
         Ok((key, sender, receiver))
     }
 }
@@ -141,7 +180,6 @@ impl<U: Upgrader<PublicKey = PublicKey>> Upgrader for VersionedUpgrader<U> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use commonware_runtime::IoBufs;
     use futures::executor::block_on;
     use std::io;
 
@@ -186,12 +224,12 @@ mod tests {
         let mut sent = Pipe::default();
         for (frame, expected) in rows {
             let mut received = Pipe(frame.map(|frame| Bytes::from(frame).into()));
-            let error = block_on(exchange_greetings(&mut sent, &mut received)).unwrap_err();
+            let error = block_on(exchange_greetings(&mut sent, &mut received, b"own")).unwrap_err();
             assert!(error.to_string().ends_with(expected), "{error}");
         }
         assert_eq!(
-            block_on(exchange_greetings(&mut Pipe::default(), &mut sent)),
-            Ok(())
+            block_on(exchange_greetings(&mut Pipe::default(), &mut sent, &[])),
+            Ok(b"own".to_vec())
         );
     }
 }
