@@ -1,5 +1,9 @@
-//! What `initialize` and `run` refuse, and why.
+//! What `initialize` and `run` refuse and why, and what a running node accepts.
 
+use shardnote_api::{
+    ApiError, ClientOptions, NodeClient,
+    recovery::{MAX_RECOVERY_REQUEST_BYTES, NotarizedBranch, RecoveryRequest, RecoveryResponse},
+};
 use shardnote_node::{NodeConfig, initialize, run};
 use shardnote_protocol::{
     chain::{ChainId, ShardId},
@@ -11,6 +15,8 @@ use std::{
     fs::{self, Permissions},
     net::TcpListener,
     os::unix::fs::PermissionsExt,
+    thread,
+    time::Duration,
 };
 use tempfile::TempDir;
 
@@ -139,4 +145,35 @@ fn refuses_the_data_directory_of_another_chain() {
     fixture.assert_run_fails("cannot start the mempool");
     fixture.write_key(&fixture.get_key_text(ChainId::Root), 0o600);
     fixture.assert_run_fails("other than chain=root");
+}
+
+/// `recovery` is no operator's gateway, and must be able to send every notarized block.
+#[tokio::test]
+async fn any_client_can_send_the_largest_recovery_request() {
+    let mut fixture = Fixture::new(NetworkKind::Development);
+    fixture.write_key(&fixture.get_key_text(ChainId::Root), 0o600);
+    // No other test uses this loopback address, so the port stays free.
+    let listener = TcpListener::bind("127.0.0.3:0").unwrap();
+    fixture.config.api_listen_address = listener.local_addr().unwrap();
+    drop(listener);
+    let config = fixture.config.clone();
+    let url = format!("http://{}", config.api_listen_address);
+    let node = thread::spawn(|| run(config).unwrap());
+    let network_id = fixture.network.genesis.id();
+    let client = NodeClient::new(&url, network_id, &ClientOptions::default()).unwrap();
+    let request = RecoveryRequest::CheckBranch(NotarizedBranch {
+        blocks: Vec::new(),
+        notarization: vec![0; MAX_RECOVERY_REQUEST_BYTES - 1024],
+    });
+    let mut result = Ok(RecoveryResponse::Done);
+    for _ in 0..600 {
+        result = client
+            .call_recovery(&request, Duration::from_secs(60))
+            .await;
+        if node.is_finished() || !matches!(result, Err(ApiError::Unreachable { .. })) {
+            break;
+        }
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+    assert!(result.is_ok(), "result={result:?}");
 }

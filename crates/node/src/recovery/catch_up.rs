@@ -43,6 +43,7 @@ impl<E: Runtime> Recovery<E> {
         let chain = &self.replica.chain;
         let (mut withholders, mut withheld_height) = (Vec::new(), 0);
         let (mut previous_lag, mut search_end_time) = (u64::MAX, None);
+        let mut download_count = 0;
         loop {
             self.wait_for_quorum().await?;
             let height = chain.head().height();
@@ -65,9 +66,12 @@ impl<E: Runtime> Recovery<E> {
             } else if lag <= LOCAL_REPLAY_BLOCK_COUNT && self.replay_local_blocks().await? {
                 continue;
             } else if self.download_chain(sources.clone(), target_height).await? {
-                // On a slow link, the chain grows by more than the margin during each attempt.
+                // On a slow link, the chain grows by more than the margin during each attempt. The first 3
+                // attempts do not show such a link, because each can have had another faulty source.
+                download_count += 1;
+                let is_link_slow = lag >= previous_lag && download_count > MAX_FAULTY_COUNT;
                 if lag <= CAUGHT_UP_BLOCK_COUNT
-                    || lag >= previous_lag && self.get_lag(withheld_height) <= MAX_LAG_BLOCK_COUNT
+                    || is_link_slow && self.get_lag(withheld_height) <= MAX_LAG_BLOCK_COUNT
                 {
                     return Ok(withheld_height);
                 }

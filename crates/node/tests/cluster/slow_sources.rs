@@ -74,12 +74,7 @@ fn replay_asks_each_slow_source_once() {
         let slow_senders = slow_down_sources(shard, 1000, 1).await;
         shard.start_nodes([NODE]).await;
         shard.wait_until_voting().await;
-        // A source whose last status is below the target is not asked at all.
-        let senders = slow_senders.lock().clone();
-        assert!(
-            senders.len() >= 2 && senders.is_sorted_by(|a, b| a < b),
-            "senders={senders:?}"
-        );
+        assert_eq!(*slow_senders.lock(), [1, 2, 3]);
     });
 }
 

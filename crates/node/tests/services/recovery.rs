@@ -6,7 +6,7 @@ use crate::network::{
 };
 use shardnote_api::{NodeHandler, health::HealthSource};
 use shardnote_node::{
-    Membership, NodeInputs, PeerId, Phase,
+    ChannelId, Membership, NodeInputs, PeerId, Phase,
     testing::{DataImage, list_peers, reload_membership},
 };
 use shardnote_protocol::{chain::ChainId, committee_tracker::KnownChange, encoding::encode};
@@ -250,5 +250,62 @@ fn a_zone_continues_although_only_half_of_it_knows_a_configuration() {
         }
         let has_blocks = |network: &Network| network.get_header(ZONE).height > 10;
         network.wait_until(90_000, has_blocks).await;
+    });
+}
+
+/// Only a final block teaches a node a configuration, and the 4 remaining voters cannot finalize this one.
+///
+/// Trigger: The root is down, 3 nodes of a zone lack a configuration, and 3 of the 7 others stop between notarizing and
+/// finalizing the block that adopts it.
+/// Effect: The zone waits until they or the root return. No transfer needs it while the root is down.
+#[test]
+#[should_panic(expected = "the zone waits for the configuration")]
+fn a_zone_continues_after_three_notarizers_of_a_configuration_have_stopped() {
+    const FINALIZE_VOTE_TAG: u8 = 2;
+    let mut keys = create_test_network();
+    let approved = keys.propose_growth(&[0]);
+    (keys
+        .genesis
+        .restore_configurations([&approved.configuration]))
+    .unwrap();
+    run_custom_network(keys, &[], async |network| {
+        let peers = Vec::from_iter(list_peers(ZONE));
+        for &peer in &peers {
+            let modify_inputs = |inputs: &mut NodeInputs| {
+                if peer.index >= 7 {
+                    inputs.membership = reload_membership(&inputs.membership);
+                } else if peer.index >= 4 {
+                    let channel = inputs
+                        .transport
+                        .channels
+                        .get_mut(&ChannelId::Votes)
+                        .unwrap();
+                    let send = channel.send.clone();
+                    channel.send = Arc::new(move |recipients, vote, is_priority| {
+                        if vote[0] != FINALIZE_VOTE_TAG {
+                            send(recipients, vote, is_priority);
+                        }
+                    });
+                }
+            };
+            network
+                .cluster
+                .start_modified_node(peer, modify_inputs)
+                .await;
+        }
+        network
+            .wait_until(10_000, |network| count_voting_nodes(network, ZONE) == 10)
+            .await;
+        network.sleep(10_000).await;
+        network.cluster.crash_nodes(&peers[4..7]).await;
+        let get_height = |network: &Network| network.cluster.nodes[&peers[0]].chain.head().height();
+        let height = get_height(network);
+        network.sleep(30_000).await;
+        let has_continued = get_height(network) > height;
+        for peer in list_peers(ChainId::Root) {
+            network.cluster.start_node(peer).await;
+        }
+        (network.wait_until(60_000, |network| get_height(network) > height)).await;
+        assert!(has_continued, "the zone waits for the configuration");
     });
 }

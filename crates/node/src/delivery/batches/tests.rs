@@ -3,7 +3,7 @@
 
 use crate::{
     Backlog, ChannelId, ChannelSender, EntrySource, LogError, NodeError, NodeInputs, Parent,
-    PeerId, ServiceInputs,
+    PeerId, Phase, ServiceInputs,
     delivery::{
         buffer::ReportBuffer,
         message::{Message, Report},
@@ -235,9 +235,14 @@ fn no_batch_is_certified_until_7_nodes_have_synced_it() {
             files.set_disk_full(false);
             zone.cluster.stop_nodes(&[peer]).await;
             zone.start_node(full_index).await;
-            zone.sleep_ms(5000).await;
             // A restart of node 5 drops the only copy of the outputs, which the shard then sends again.
-            zone.push_report(1, |_| {});
+            if full_index == 5 {
+                let chain = zone.cluster.nodes[&peer].chain.clone();
+                while chain.phase() != Phase::Voting {
+                    zone.sleep_ms(10).await;
+                }
+                zone.push_report(1, |_| {});
+            }
             zone.sleep_ms(4000).await;
             zone.assert_stored_outputs(OUTPUT_COUNT);
         });
