@@ -39,4 +39,19 @@ any stored seal enters the cut after 3 epochs, which is the bound of settlement.
 One case has no fix in the backup. During an outage, an increment at time T must hold the batches up to T - 7 s, because the next one follows 3 s later.
 A root that returns accepts each batch for 10 epochs (MASK-2), so it can settle the batch of T - 7 s until T + 3 s. If every disk is lost just after
 that, the restore either refunds the payment or has lost more than 10 s. Waiting would undo further saved payments after every loss during an outage,
-and the payee would lack the money in both designs. Only the first option of the table above removes the case.
+and the payee would lack the money in both designs.
+
+A second attempt built that wait. The settled payment was then undone instead of refunded, and a restore during an outage lost 13 s of saved
+payments. `a_restore_during_an_outage_loses_at_most_ten_seconds` now guards the bound.
+
+We had believed that the first option of the table above removes the case. It only reverses it. The same increment can precede a seal that settles a
+batch and, if the root returns 1.5 s later, one that refunds it (`one_increment_precedes_both_a_settlement_and_a_refund`). The bound of 10 s puts that
+batch in the restore point, and the restored root sees the same input after both histories. So any rule turns either a settled payment into a refunded
+one, or a refunded one into a settled one, whose payer may have paid in cash meanwhile. Of the bound, a final settlement and a final refund, only two
+can hold while the root decides a batch as soon as it gets it, and `refund_timeout` plus the backup's interval exceeds 10 s. The present choice costs
+the payer a fee, and the payee nothing beyond what the loss of the last 3 s costs anyway.
+
+| Design that escapes the argument | Why not |
+|---|---|
+| A `refund_timeout` of at most 5 epochs | It is fixed at genesis, and every outage of 5 s would refund transfers |
+| The root announces its return, and decides only once backups have that block | A new block version, every outage lasts 5 s longer, and the ledger cannot know that a backup is current |

@@ -15,6 +15,7 @@ without deciding it. `backup verify` lists those blocks. [../restored-branches.m
 The first one had modelled a stopped root by the clock alone, which is the input of
 the second. Its other shard now makes an empty block, as a real one does.
 
-**Open.** `a_restore_point_has_no_batch_that_settles_after_an_outage`. That journal entry shows why no cut prevents it and also keeps the bound of 10 s.
+**Open.** `a_restore_point_has_no_batch_that_settles_after_an_outage`. That journal entry shows why neither a cut nor a rule for the
+restored root prevents it and also keeps the other promises.
 
 **Cost.** A busy shard's restore point is older by the time to a seal, about one epoch.

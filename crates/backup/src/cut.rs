@@ -3,12 +3,18 @@
 //! A recovery record must keep every cited block (rule RESTART-1), so a network restarts only from such a cut.
 //! The cut also has the seal of each of its batches: a restored root would decide such a batch too late, and
 //! refund its settled payments (rule MASK-2).
+//!
+//! A node's head needs a certificate of that very block. A source that has lagged sends few, but a parent's
+//! block holds that of each block which it reports, and those are the blocks that a seal decides.
 
 use std::collections::{BTreeMap, VecDeque};
 
 use shardnote_protocol::{
     block::{Block, Body},
+    certificate::HeaderProof,
     chain::ChainId,
+    digest::Digest,
+    header::BlockVersion,
     recovery::RecoveryEntry,
 };
 
@@ -20,9 +26,13 @@ const MAX_CANDIDATE_COUNT: usize = 4096;
 /// show that it is later than that.
 const MAX_SEAL_DELAY_EPOCH_COUNT: u64 = 3;
 
-/// By chain, its restore point and then its later certified blocks.
 #[derive(Default)]
-pub(crate) struct CutFinder(BTreeMap<ChainId, VecDeque<Candidate>>);
+pub(crate) struct CutFinder {
+    /// By chain, its restore point and then its later blocks.
+    candidates: BTreeMap<ChainId, VecDeque<Candidate>>,
+    /// By chain and height, the blocks whose certificate is in a stored block of the parent.
+    reported_digests: BTreeMap<ChainId, BTreeMap<u64, Digest>>,
+}
 
 /// A shard's block with a batch.
 #[derive(Clone, Copy)]
@@ -35,6 +45,8 @@ struct Candidate {
     point: Point,
     /// The newest one up to `point`.
     last_batch: Option<BatchBlock>,
+    /// Whether the chain's own frames have its certificate.
+    has_certificate: bool,
 }
 
 /// The index of one candidate of each chain.
@@ -42,19 +54,58 @@ type Cut = BTreeMap<ChainId, usize>;
 
 impl CutFinder {
     /// The first point of a chain is its restore point.
-    pub fn add_point(&mut self, chain: ChainId, point: Point, last_batch: Option<BatchBlock>) {
-        let candidates = self.0.entry(chain).or_default();
-        candidates.push_back(Candidate { point, last_batch });
+    pub fn add_point(
+        &mut self,
+        chain: ChainId,
+        point: Point,
+        last_batch: Option<BatchBlock>,
+        has_certificate: bool,
+    ) {
+        let candidates = self.candidates.entry(chain).or_default();
+        candidates.push_back(Candidate {
+            point,
+            last_batch,
+            has_certificate,
+        });
         if candidates.len() > MAX_CANDIDATE_COUNT {
-            candidates.remove(1);
+            // A long download has few certified blocks, and the other chains may have reached only an old one.
+            let mut older = candidates.range(1..MAX_CANDIDATE_COUNT / 2);
+            let index = older.position(|candidate| !candidate.has_certificate);
+            candidates.remove(1 + index.unwrap_or(0));
         }
+    }
+
+    /// Notes the certificates in the reports of the stored `block`.
+    pub fn add_reports(&mut self, block: &Block) {
+        for HeaderProof { header, .. } in list_certified_reports(block) {
+            let digests = self.reported_digests.entry(header.chain).or_default();
+            digests.insert(header.height, header.compute_digest());
+            if digests.len() > MAX_CANDIDATE_COUNT {
+                digests.pop_first();
+            }
+        }
+    }
+
+    fn is_certified(
+        &self,
+        chain: ChainId,
+        Candidate {
+            point,
+            has_certificate,
+            ..
+        }: &Candidate,
+    ) -> bool {
+        let digests = self.reported_digests.get(&chain);
+        *has_certificate
+            || digests.and_then(|digests| digests.get(&point.height)) == Some(&point.digest)
     }
 
     /// Advances the restore points as far as possible, and returns them.
     pub fn advance_cut(&mut self, epoch_ms: u64) -> BTreeMap<ChainId, Point> {
         let max_delay_ms = MAX_SEAL_DELAY_EPOCH_COUNT * epoch_ms;
-        let get_root = |cut: &Cut| &self.0[&ChainId::Root][cut[&ChainId::Root]].point;
-        let tips = Cut::from_iter((self.0.iter()).map(|(&chain, list)| (chain, list.len() - 1)));
+        let get_root = |cut: &Cut| &self.candidates[&ChainId::Root][cut[&ChainId::Root]].point;
+        let tips =
+            Cut::from_iter((self.candidates.iter()).map(|(&chain, list)| (chain, list.len() - 1)));
         let newest_root = get_root(&tips);
         let consistent = self.lower_cut(tips.clone(), |_, _, _| false);
         let observed_ms = self.find_observed_time_ms(&tips, &consistent);
@@ -63,7 +114,7 @@ impl CutFinder {
                 && observed_ms.saturating_sub(batch.timestamp_ms) > max_delay_ms;
             batch.height > get_root(cut).get_cited_height(chain) && !is_overdue
         });
-        // Blocks without a certificate of their own can rule out every recent cut of decided batches.
+        // Reports that end with the certificate of a descendant can rule out every recent cut of decided batches.
         let [consistent_ms, decided_ms] =
             [&consistent, &decided].map(|cut| get_root(cut).timestamp_ms);
         let cut = match consistent_ms.saturating_sub(decided_ms) > max_delay_ms {
@@ -72,15 +123,19 @@ impl CutFinder {
         };
         let advance_chain = |(&chain, candidates): (&ChainId, &mut VecDeque<Candidate>)| {
             candidates.drain(..cut[&chain]);
-            (chain, candidates[0].point.clone())
+            let point = candidates[0].point.clone();
+            if let Some(digests) = self.reported_digests.get_mut(&chain) {
+                *digests = digests.split_off(&point.height);
+            }
+            (chain, point)
         };
-        self.0.iter_mut().map(advance_chain).collect()
+        self.candidates.iter_mut().map(advance_chain).collect()
     }
 
     /// Returns the Unix time up to which the stored blocks show no seal after the root's tip. The local clock
     /// cannot tell a late seal from a lost one, because it also advances after the loss of every node.
     fn find_observed_time_ms(&self, tips: &Cut, consistent: &Cut) -> u64 {
-        let get_point = |(chain, &index): (&ChainId, &usize)| &self.0[chain][index].point;
+        let get_point = |(chain, &index): (&ChainId, &usize)| &self.candidates[chain][index].point;
         let root = get_point((&ChainId::Root, &tips[&ChainId::Root]));
         let has_missing_seal = (tips.iter().map(get_point))
             .any(|tip| tip.get_cited_height(ChainId::Root) > root.height);
@@ -93,7 +148,7 @@ impl CutFinder {
         })
     }
 
-    /// Returns the newest cut up to `cut` that cites nothing beyond itself, and in which no shard's last
+    /// Returns the newest cut of certified blocks up to `cut` that cites nothing beyond itself, and in which no shard's last
     /// batch `needs_later_seal`.
     fn lower_cut(
         &self,
@@ -101,11 +156,15 @@ impl CutFinder {
         needs_later_seal: impl Fn(&Cut, ChainId, BatchBlock) -> bool,
     ) -> Cut {
         loop {
-            let find_point = |chain| Some(&self.0.get(&chain)?[cut[&chain]].point);
+            let find_point = |chain| Some(&self.candidates.get(&chain)?[cut[&chain]].point);
             let is_beyond_cut = |&(&chain, &index): &(&ChainId, &usize)| {
-                let Candidate { point, last_batch } = &self.0[&chain][index];
+                let candidate = &self.candidates[&chain][index];
+                let Candidate {
+                    point, last_batch, ..
+                } = candidate;
                 index > 0
-                    && (point.find_missing_citation(find_point).is_some()
+                    && (!self.is_certified(chain, candidate)
+                        || point.find_missing_citation(find_point).is_some()
                         || last_batch.is_some_and(|batch| needs_later_seal(&cut, chain, batch)))
             };
             let Some((&chain, &index)) = cut.iter().find(is_beyond_cut) else {
@@ -114,6 +173,16 @@ impl CutFinder {
             cut.insert(chain, index - 1);
         }
     }
+}
+
+/// Returns the reports in `block` that have the certificate of their own header.
+pub(crate) fn list_certified_reports(block: &Block) -> impl Iterator<Item = &HeaderProof> {
+    (block.body.list_cited_proofs().into_iter()).filter(|proof| {
+        let header = &proof.header;
+        header.chain != ChainId::Root
+            && header.version >= BlockVersion::V4
+            && proof.descendants.is_empty()
+    })
 }
 
 /// Returns heights of other chains that a recovery record must keep if it keeps `block`.

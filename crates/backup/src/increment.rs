@@ -42,7 +42,7 @@ pub struct ChainEntry {
     pub tip: Point,
     /// Whether `tip` has a certificate of its own, so that it can become the restore point.
     pub(crate) has_certified_tip: bool,
-    /// It has a certificate of its own, and cites no block after the restore point of another chain.
+    /// Its own frames or a report of the parent have its certificate. It cites no block after the restore point of another chain.
     pub restore_point: Point,
     /// `None` if the increment has no block of the chain.
     pub(crate) frames: Option<FramesLocation>,

@@ -20,7 +20,7 @@ use shardnote_store::{Durability, FjallStore, Store, StoreError, Table, WriteBat
 
 use crate::{
     BackupDirectory, BackupError, Manifest, Point,
-    cut::add_cited_heights,
+    cut::{add_cited_heights, list_certified_reports},
     increment::Span,
     snapshot::{Snapshot, SnapshotIndex, write_snapshot},
     spans::SpanIndex,
@@ -239,6 +239,9 @@ impl Backup {
                 result => result?,
             };
             segments.retain(|segment| segment.blocks[0].header.height <= point.height);
+            if let Some(last) = segments.last_mut() {
+                self.end_segment_at(chain, last, point)?;
+            }
             for block in segments.iter().flat_map(|segment| &segment.blocks) {
                 if block.header.height > state.header.height + 1 {
                     let height = state.header.height + 1;
@@ -305,6 +308,63 @@ impl Backup {
             }
         }
         Ok(())
+    }
+
+    /// Ends `segment` with `point` and its certificate, if it has that block and a later certificate.
+    fn end_segment_at(
+        &self,
+        chain: ChainId,
+        segment: &mut Segment<Block>,
+        point: &Point,
+    ) -> Result<(), BackupError> {
+        let first_height = segment.blocks[0].header.height;
+        let block_count = (point.height + 1 - first_height) as usize;
+        if block_count > segment.blocks.len()
+            || block_count == segment.blocks.len() + segment.descendants.len()
+        {
+            return Ok(());
+        }
+        segment.blocks.truncate(block_count);
+        segment.descendants.clear();
+        segment.certificate = self.find_reported_certificate(chain, point)?;
+        Ok(())
+    }
+
+    /// Returns the verified certificate of `point` from the parent's block that reports it.
+    fn find_reported_certificate(
+        &self,
+        chain: ChainId,
+        point: &Point,
+    ) -> Result<Certificate, BackupError> {
+        let missing = BackupError::MissingBlock {
+            chain,
+            height: point.height,
+        };
+        let parent = self.committees.genesis().get_parent(chain);
+        let Some((&parent, entry)) =
+            parent.and_then(|parent| self.manifest.chains.get_key_value(&parent))
+        else {
+            return Err(missing);
+        };
+        let mut height = entry.tip.height;
+        while height > 0 {
+            let span = self.spans.find_span(parent, height)?;
+            let segments = self.read_span(parent, &span)?;
+            let blocks = segments.iter().flat_map(|segment| &segment.blocks);
+            let report = (blocks.flat_map(list_certified_reports))
+                .filter(|proof| proof.header.chain == chain && proof.header.height <= point.height)
+                .last();
+            if let Some(report) = report {
+                let mut proof = report.clone();
+                // They belong to the parent's state, and no signature covers them.
+                proof.certificate.key_changes.clear();
+                let is_valid = proof.header.compute_digest() == point.digest
+                    && proof.verify(&self.committees, chain).is_ok();
+                return is_valid.then_some(proof.certificate).ok_or(missing);
+            }
+            height = span.first_height - 1;
+        }
+        Err(missing)
     }
 
     pub(crate) fn read_span(

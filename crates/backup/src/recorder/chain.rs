@@ -49,10 +49,10 @@ impl RecordedChain {
                 height: tip.height,
                 timestamp_ms: tip.timestamp_ms,
             });
-        cut_finder.add_point(chain, entry.restore_point.clone(), None);
+        cut_finder.add_point(chain, entry.restore_point.clone(), None, true);
         // A stalled chain brings no later candidate, and would hold back the chains that cite its tip.
         if has_later_tip && entry.has_certified_tip {
-            cut_finder.add_point(chain, tip.clone(), last_batch);
+            cut_finder.add_point(chain, tip.clone(), last_batch, true);
         }
         Self {
             new_frames: NewFrames {
@@ -105,7 +105,7 @@ impl RecordedChain {
         cut_finder: &mut CutFinder,
     ) {
         let mut entry = self.entry.clone();
-        entry.tip = entry.restore_point.clone();
+        (entry.tip, entry.has_certified_tip) = (entry.restore_point.clone(), true);
         let mut replayed = Self::resume(chain, entry, cut_finder);
         for segment in segments {
             if segment.blocks[0].header.parent != replayed.tip().digest {
@@ -114,31 +114,32 @@ impl RecordedChain {
             replayed.advance_tip(&segment, cut_finder);
         }
         if replayed.tip().height < self.tip().height && self.entry.has_certified_tip {
-            cut_finder.add_point(chain, self.tip().clone(), self.last_batch);
+            cut_finder.add_point(chain, self.tip().clone(), self.last_batch, true);
         }
     }
 
     fn advance_tip(&mut self, segment: &Segment<Block>, cut_finder: &mut CutFinder) {
-        let mut headers = segment.blocks.iter().map(|block| &block.header);
-        let last = headers
-            .clone()
-            .next_back()
-            .expect("a verified segment has a block");
-        let has_batch = |header: &&Header| {
-            (header.shard_summary()).is_some_and(|(_, summary)| summary.batch.is_some())
-        };
-        if let Some(header) = headers.rfind(has_batch) {
-            self.last_batch = Some(BatchBlock {
-                height: header.height,
-                timestamp_ms: header.context.timestamp_ms,
-            });
-        }
-        let mut cited_heights = std::mem::take(&mut self.entry.tip.cited_heights);
-        add_cited_heights(&mut cited_heights, &segment.blocks);
-        self.entry.tip = Point::new(last, cited_heights);
-        self.entry.has_certified_tip = segment.descendants.is_empty();
-        if self.entry.has_certified_tip {
-            cut_finder.add_point(last.chain, self.entry.tip.clone(), self.last_batch);
+        // Otherwise an earlier segment needs a certificate that a restore within this one would abandon.
+        let is_divisible = self.entry.has_certified_tip || self.tip().height == 0;
+        for (index, block) in segment.blocks.iter().enumerate() {
+            let header = &block.header;
+            if (header.shard_summary()).is_some_and(|(_, summary)| summary.batch.is_some()) {
+                self.last_batch = Some(BatchBlock {
+                    height: header.height,
+                    timestamp_ms: header.context.timestamp_ms,
+                });
+            }
+            let mut cited_heights = std::mem::take(&mut self.entry.tip.cited_heights);
+            add_cited_heights(&mut cited_heights, std::slice::from_ref(block));
+            self.entry.tip = Point::new(header, cited_heights);
+            let has_certificate =
+                index + 1 == segment.blocks.len() && segment.descendants.is_empty();
+            self.entry.has_certified_tip = has_certificate;
+            if has_certificate || is_divisible && header.chain != ChainId::Root {
+                let point = self.entry.tip.clone();
+                cut_finder.add_point(header.chain, point, self.last_batch, has_certificate);
+            }
+            cut_finder.add_reports(block);
         }
     }
 

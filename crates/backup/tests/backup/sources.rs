@@ -152,3 +152,61 @@ fn survivors_that_are_added_in_two_runs_give_the_restore_points_of_one_run() {
     assert_eq!(expected[0], 4);
     assert_eq!(actual, expected);
 }
+
+/// Serves each request as one segment, like a gateway that has downloaded its blocks while it lagged.
+struct JoiningSource(LedgerSource);
+
+impl FrameSource for JoiningSource {
+    fn name(&self) -> &str {
+        "joining"
+    }
+
+    fn fetch_tips(&self) -> Result<BTreeMap<ChainId, ClaimedTip>, String> {
+        self.0.fetch_tips()
+    }
+
+    fn fetch_frame(
+        &self,
+        chain: ChainId,
+        heights: Range<u64>,
+    ) -> Result<Vec<Segment<Block>>, String> {
+        let ledger = &self.0.ledger;
+        let blocks = &ledger.chains[&chain].blocks[heights.start as usize..heights.end as usize];
+        Ok(vec![ledger.network.certify_blocks(blocks.to_vec())])
+    }
+}
+
+/// The only certificates of the shard and its zone that the source sends are those of blocks with an unsealed batch.
+#[test]
+fn a_source_with_few_certificates_puts_no_unsealed_batch_in_a_restore_point() {
+    let mut test = TestBackup::new();
+    for _ in 0..2 {
+        test.settle_payments(6);
+        let sealed_height = test.ledger.chains[&SHARD].state.header.height - 1;
+        let root_height = test.ledger.chains[&ChainId::Root].state.header.height;
+        test.save_payment();
+        let blocks = &test.ledger.chains[&SHARD].blocks;
+        let report = test.ledger.create_shard_report(blocks.last().unwrap());
+        let executed = test
+            .ledger
+            .build_block(ZONE, |builder| builder.add_shard_report(&report));
+        test.ledger.finalize_block(executed.unwrap());
+        let source = Arc::new(JoiningSource(LedgerSource::new(&test.ledger)));
+        test.record_rounds(&mut test.open_recorder(vec![source]).unwrap());
+        let zone_height = test.ledger.chains[&ZONE].state.header.height - 1;
+        for (chain, height) in [
+            (SHARD, sealed_height),
+            (ZONE, zone_height),
+            (ChainId::Root, root_height),
+        ] {
+            let (restored, heights) = test.restore_chain(chain).unwrap();
+            assert_eq!(heights, Vec::from_iter(1..=height), "chain={chain}");
+            let proof = test.ledger.network.certify_header(&restored.state.header);
+            assert_eq!(restored.certificate, Some(proof.certificate));
+        }
+        test.update_snapshot();
+        test.restore_chain(SHARD).unwrap();
+        assert_eq!(test.list_problems(), [""; 0]);
+        test.ledger.advance_epoch(&[]);
+    }
+}
