@@ -21,5 +21,11 @@ the backlog and falls by half of what the root passes, makes every backlog end w
 
 **Cost.** Cross-shard payments resume later, by the same-shard load's share of the capacity.
 
-**What remains.** The first seal after the root's stall adds only 2 epochs of active time, so for about 0.7 s no wallet sees a lag. Transactions
-that are anchored in those blocks are still refused until the backlog has nearly passed.
+**A gap in that fix.** The first seal after the root's stall adds only 2 epochs of active time, so for about 0.7 s no wallet saw a lag. Transactions
+that were anchored in those blocks were refused until the backlog had nearly passed. Wallets and nodes now also count the age of the root's record
+of their own shard, by that shard's clock, from 6 epochs on. Nodes alone could not admit those anchors: a cross-shard transfer would then wait behind
+the whole backlog, and could be refunded. `the_backlog_of_the_root_refuses_no_anchor_from_just_after_its_return` had 50 refusals before.
+
+A run with 32 shards showed the other side of that gap: wallets accepted cross-shard payments for 5 s after the root's return, and 1,086 of them were refunded.
+By reading, they kept the status of that first seal while their gateways worked on the backlog.
+`payment_to_another_shard_is_refused_until_the_root_has_passed_its_backlog` covers a wallet with that status.

@@ -18,7 +18,7 @@ use crate::{
     chain::{ChainId, ShardId},
     compact::{Checkpoint, NetworkStatus},
     field::FieldElement,
-    header::Header,
+    header::{Header, ShardStatus},
     poseidon::Domain,
     settlement::{AcceptMask, BatchHeader, Decision},
     transaction::{Effects, Transaction},
@@ -34,6 +34,22 @@ pub const MAX_MINT_LAG_EPOCH_COUNT: u64 = 3;
 pub fn compute_root_lag_ms(header: &Header, timestamp_ms: u64, active_time_ms: u64) -> u64 {
     let unseen_ms = (header.active_time_ms().unwrap_or(0)).saturating_sub(active_time_ms);
     (header.context.timestamp_ms).saturating_sub(timestamp_ms.saturating_add(unseen_ms))
+}
+
+/// Rule WALLET-3: returns how far the shard of the block `header` is behind, given its `status` in a seal with
+/// `active_time_ms`.
+///
+/// A stall of the root adds only 2 epochs to the lag of a mint, however many batches then wait. So the age of
+/// `status` also counts, less the lag that the root may have.
+pub fn compute_shard_lag_ms(
+    header: &Header,
+    status: &ShardStatus,
+    active_time_ms: u64,
+    epoch_ms: u64,
+) -> u64 {
+    let age_ms = compute_root_lag_ms(header, status.timestamp_ms, active_time_ms);
+    (status.get_mint_lag_ms(active_time_ms))
+        .max(age_ms.saturating_sub(MAX_MINT_LAG_EPOCH_COUNT * epoch_ms))
 }
 
 /// Verified groups that will never change. [`Frontier::compute_path`] builds paths from them.

@@ -56,9 +56,14 @@ impl StorelessWallet {
         };
         let header = &spend_context.update.checkpoint.proof.header;
         let root_lag_ms = (header.context.timestamp_ms).saturating_sub(statuses.timestamp_ms);
-        let shard_lags = [context.shard(), destination]
-            .map(|shard| (ChainId::Shard(shard), statuses.get_lag_ms(shard)));
-        let max_lag_ms = MAX_MINT_LAG_EPOCH_COUNT * context.genesis().timing.epoch_ms;
+        let epoch_ms = context.genesis().timing.epoch_ms;
+        let shard_lags = [context.shard(), destination].map(|shard| {
+            (
+                ChainId::Shard(shard),
+                statuses.get_lag_at_ms(shard, Some(header), epoch_ms),
+            )
+        });
+        let max_lag_ms = MAX_MINT_LAG_EPOCH_COUNT * epoch_ms;
         let mut lags = [(ChainId::Root, root_lag_ms)].into_iter().chain(shard_lags);
         match lags.find(|&(_, lag_ms)| lag_ms > max_lag_ms) {
             Some((chain, lag_ms)) => Err(WalletError::ChainBehind { chain, lag_ms }),

@@ -5,7 +5,7 @@
 use shardnote_protocol::{
     compact::NetworkStatus,
     header::Header,
-    spend_context::{MAX_MINT_LAG_EPOCH_COUNT, compute_root_lag_ms},
+    spend_context::{MAX_MINT_LAG_EPOCH_COUNT, compute_root_lag_ms, compute_shard_lag_ms},
 };
 use std::{collections::VecDeque, ops::Range, sync::Arc};
 
@@ -23,7 +23,10 @@ impl LaggingAnchors {
     /// Records the next finalized block of the shard. The oldest batch that its zone lacks has
     /// `zone_age_ms`, which shows the lag also while the root sends no status.
     pub fn record_block(&mut self, header: &Header, zone_age_ms: u64, epoch_ms: u64) {
-        let lag_ms = self.compute_lag_ms(header).unwrap_or(0).max(zone_age_ms);
+        let lag_ms = self
+            .compute_lag_ms(header, epoch_ms)
+            .unwrap_or(0)
+            .max(zone_age_ms);
         if lag_ms <= MAX_MINT_LAG_EPOCH_COUNT * epoch_ms {
             return;
         }
@@ -41,12 +44,12 @@ impl LaggingAnchors {
     }
 
     /// Returns the larger of the root's lag and this shard's, as a wallet at `header` sees them.
-    fn compute_lag_ms(&self, header: &Header) -> Option<u64> {
+    fn compute_lag_ms(&self, header: &Header, epoch_ms: u64) -> Option<u64> {
         let (status, (shard, _)) = (self.root_status.as_ref()?, header.shard_summary()?);
         let root = &status.proof.header;
         let (timestamp_ms, active_time_ms) = (root.context.timestamp_ms, root.active_time_ms()?);
         let shard_status = status.shards.get(usize::from(shard.0))?;
-        let shard_lag_ms = shard_status.get_mint_lag_ms(active_time_ms);
+        let shard_lag_ms = compute_shard_lag_ms(header, shard_status, active_time_ms, epoch_ms);
         Some(shard_lag_ms.max(compute_root_lag_ms(header, timestamp_ms, active_time_ms)))
     }
 }

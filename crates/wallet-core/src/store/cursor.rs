@@ -3,12 +3,13 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use shardnote_protocol::{
     certificate::CertificateVerifier,
-    chain::ShardId,
+    chain::{ChainId, ShardId},
     compact::{Checkpoint, NetworkStatus},
     encoding::{deserialize_trailing, serialize_trailing},
     genesis::{BlockTime, Genesis},
     header::{Header, ShardStatus},
     signature::PublicKey,
+    spend_context::compute_shard_lag_ms,
     tree::Frontier,
     witness::TreeKind,
 };
@@ -180,6 +181,17 @@ impl ShardStatuses {
     /// Returns the newest epoch that `shard` has reported as minted.
     pub fn get_minted_epoch(&self, shard: ShardId) -> u64 {
         (self.shards.get(usize::from(shard.0))).map_or(0, |status| status.minted_epoch)
+    }
+
+    /// Like [`Self::get_lag_ms`]. If `header` is a block of `shard`, the backlog before it also counts.
+    pub fn get_lag_at_ms(&self, shard: ShardId, header: Option<&Header>, epoch_ms: u64) -> u64 {
+        let header = header.filter(|header| header.chain == ChainId::Shard(shard));
+        match header.zip(self.shards.get(usize::from(shard.0))) {
+            Some((header, status)) => {
+                compute_shard_lag_ms(header, status, self.active_time_ms, epoch_ms)
+            }
+            None => self.get_lag_ms(shard),
+        }
     }
 
     /// Returns how far the reported mint of `shard` is behind the root. A shard without a status has

@@ -43,7 +43,9 @@ impl Store<'_> {
                 lag_ms,
             }]);
         }
-        let is_lagging = |shard: &ShardId| statuses.get_lag_ms(*shard) > max_lag_ms;
+        let get_lag_ms =
+            |shard| statuses.get_lag_at_ms(shard, cursor.header.as_ref(), genesis.timing.epoch_ms);
+        let is_lagging = |shard: &ShardId| get_lag_ms(*shard) > max_lag_ms;
         let get_zone = |shard| {
             genesis
                 .get_shard(shard)
@@ -67,7 +69,7 @@ impl Store<'_> {
             if lags.iter().all(|lag| lag.chain != chain) {
                 lags.push(ChainLag {
                     chain,
-                    lag_ms: statuses.get_lag_ms(shard),
+                    lag_ms: get_lag_ms(shard),
                 });
             }
         }

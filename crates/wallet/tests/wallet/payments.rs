@@ -3,7 +3,7 @@
 use std::sync::{Arc, Mutex};
 
 use shardnote_protocol::{
-    chain::ShardId,
+    chain::{ChainId, ShardId},
     keys::{Mnemonic, SpendingKey},
 };
 use shardnote_wallet::{
@@ -140,6 +140,33 @@ async fn refund_is_spendable_and_its_id_pays_again() {
             "outgoing private 900 settled"
         ]
     );
+}
+
+/// Rule WALLET-3. The first seal after a stall adds 2 epochs of active time, so no mint looks late, but a
+/// batch would wait behind the backlog of the whole stall.
+#[tokio::test]
+async fn payment_to_another_shard_is_refused_until_the_root_has_passed_its_backlog() {
+    let harness = Harness::start().await;
+    let founder = harness.create_founder(1000).await;
+    let (payee, _) = harness.create_wallet("payee", 1).await;
+    {
+        let mut chains = harness.lock_chains();
+        chains.advance_epochs(2);
+        let ledger = &mut chains.ledger;
+        ledger.now_ms += 20 * ledger.network.genesis.timing.epoch_ms;
+        let seal = ledger.build_block(ChainId::Root, |_| Ok(())).unwrap();
+        let proof = ledger.certify_block(&seal.block);
+        ledger.finalize_block(seal);
+        let mint = ledger.build_block(ChainId::Shard(ShardId(0)), |builder| {
+            builder.set_mint(&proof)
+        });
+        ledger.finalize_block(mint.unwrap());
+    }
+    let request = build_request("wage", payee.address(), 900);
+    let result = founder.pay(&request, &PaymentOptions::default()).await;
+    assert_eq!(result.err().map(|error| error.code()), Some("chain_behind"));
+    harness.lock_chains().advance_epochs(2);
+    pay_and_settle(&founder, &request).await;
 }
 
 #[tokio::test]
