@@ -174,7 +174,7 @@ impl NodeHandler for ChainReplay {
         let (view, ledger) = (self.get_status().view, self.ledger.0.borrow());
         Ok(ledger
             .network
-            .sign_fence(shard, self.signer_index, root, view))
+            .sign_fence(shard, self.signer_index, root, None, view))
     }
 
     /// Without a head, the gateway reads every block from the stream.

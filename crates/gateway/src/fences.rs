@@ -17,6 +17,7 @@ use shardnote_protocol::fence::{
     Fence, FenceVote, FencedBlock, MAX_NONCE_COUNT, NoncePath, NonceTree,
 };
 use shardnote_protocol::genesis::{COMMITTEE_SIZE, QUORUM_SIZE};
+use shardnote_protocol::recovery::RecordSummary;
 use shardnote_protocol::signature::PublicKey;
 use tokio::sync::{Semaphore, mpsc, oneshot};
 use tokio::task::spawn_blocking;
@@ -258,8 +259,12 @@ impl VoteCollector {
 
     /// Waits for any 7 votes that a block has reached, so a false view delays nothing.
     async fn collect_votes(&self, root: Digest) -> BatchResult {
+        let state = self.ledger.get_state(self.committee.chain);
+        let record = (state.header.as_ref()).and_then(|header| header.last_record().cloned());
+        drop(state);
+        let record = record.as_ref();
         let mut calls: FuturesUnordered<_> = (0..COMMITTEE_SIZE as u8)
-            .map(|index| async move { (index, self.fetch_vote(index, root).await) })
+            .map(|index| async move { (index, self.fetch_vote(index, root, record).await) })
             .collect();
         let (mut votes, mut height, mut view) = (BTreeMap::new(), 0, 0);
         loop {
@@ -285,14 +290,20 @@ impl VoteCollector {
             if height > 0
                 && reached_votes.len() >= QUORUM_SIZE
                 && let Some(block) = self.build_block(height, reached_votes).await?
+                && block.proof.header.last_record() == record
             {
                 return Ok(Arc::new(block));
             }
         }
     }
 
-    /// Returns the vote of a seat's newest key, with that key.
-    async fn fetch_vote(&self, signer_index: u8, root: Digest) -> Option<(FenceVote, PublicKey)> {
+    /// Returns the vote of a seat's newest key for the branch of `record`, with that key.
+    async fn fetch_vote(
+        &self,
+        signer_index: u8,
+        root: Digest,
+        record: Option<&RecordSummary>,
+    ) -> Option<(FenceVote, PublicKey)> {
         let index = usize::from(signer_index);
         let permit = self.call_permits[index].clone().acquire_owned().await;
         let client = self.committee.clients.get(index)?.clone();
@@ -301,7 +312,8 @@ impl VoteCollector {
         let vote = call.await.ok()?.ok()?;
         let seats = self.tracker.get_newest_seats(self.committee.chain);
         let key = seats.ok()?.members[index];
-        (vote.is_signed_by(&key, &self.ledger.genesis, self.shard, &root)).then_some((vote, key))
+        (vote.is_signed_by(&key, &self.ledger.genesis, self.shard, &root, record))
+            .then_some((vote, key))
     }
 
     /// Returns `None` unless the block's certificate shows a wallet the keys of 7 `votes`.

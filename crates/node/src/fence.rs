@@ -37,6 +37,15 @@ impl FenceSigner {
             let signature = membership.private_key.sign(namespace, message);
             Signature(signature[..].try_into().expect("a signature has 64 bytes"))
         };
-        Ok(FenceVote::new(&membership.genesis, shard, root, view, sign))
+        let head = self.chain.head();
+        let record = head.state.header.last_record();
+        Ok(FenceVote::new(
+            &membership.genesis,
+            shard,
+            root,
+            record,
+            view,
+            sign,
+        ))
     }
 }

@@ -2,7 +2,8 @@
 //!
 //! A gateway batches nonces into a Merkle tree. Each node signs the root with the view of its last
 //! finalize vote. Any 7 signers include a correct voter of every block that was final before the
-//! nonce, so a block that has reached their views follows all of those.
+//! nonce, so a block that has reached their views follows all of those. Two restores can use the same
+//! views, so a vote also covers the last recovery record of its branch.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -13,6 +14,7 @@ use crate::{
     digest::Digest,
     encoding::encode,
     genesis::{Genesis, QUORUM_SIZE},
+    recovery::RecordSummary,
     signature::{PublicKey, Signature},
 };
 
@@ -69,7 +71,9 @@ pub enum FenceError {
         "FENCE-3: signer_index={signer_index} is repeated, out of order or outside the committee"
     )]
     InvalidSigner { signer_index: u8 },
-    #[error("FENCE-3: the current key of signer_index={signer_index} has not signed this nonce")]
+    #[error(
+        "FENCE-3: the current key of signer_index={signer_index} has not signed this nonce for the block's branch"
+    )]
     InvalidSignature { signer_index: u8 },
     #[error("FENCE-3: a signer has voted in view={view}, after block_view={block_view}")]
     OldBlock { view: u64, block_view: u64 },
@@ -128,29 +132,45 @@ fn get_fence_namespace(genesis: &Genesis, shard: ShardId) -> Vec<u8> {
     [namespace.as_slice(), b"_FENCE"].concat()
 }
 
+fn encode_message(root: &Digest, record: Option<&RecordSummary>, view: u64) -> Vec<u8> {
+    match record {
+        None => encode(&(root, view)),
+        Some(record) => encode(&(root, view, record.digest)),
+    }
+}
+
 impl FenceVote {
-    /// Rule FENCE-1. `sign` takes a namespace and a message.
+    /// Rule FENCE-1. `record` is the last one of the signer's head. `sign` takes a namespace and a message.
     pub fn new(
         genesis: &Genesis,
         shard: ShardId,
         root: &Digest,
+        record: Option<&RecordSummary>,
         view: u64,
         sign: impl FnOnce(&[u8], &[u8]) -> Signature,
     ) -> Self {
-        let signature = sign(&get_fence_namespace(genesis, shard), &encode(&(root, view)));
+        let signature = sign(
+            &get_fence_namespace(genesis, shard),
+            &encode_message(root, record, view),
+        );
         Self { view, signature }
     }
 
-    /// Tells whether `key` has signed this vote for `root`.
+    /// Tells whether `key` has signed this vote for `root`, on the branch whose last record is `record`.
     pub fn is_signed_by(
         &self,
         key: &PublicKey,
         genesis: &Genesis,
         shard: ShardId,
         root: &Digest,
+        record: Option<&RecordSummary>,
     ) -> bool {
         let namespace = get_fence_namespace(genesis, shard);
-        key.verify(&namespace, &encode(&(root, self.view)), &self.signature)
+        key.verify(
+            &namespace,
+            &encode_message(root, record, self.view),
+            &self.signature,
+        )
     }
 }
 
@@ -180,7 +200,13 @@ impl Fence {
                 let view = vote.view;
                 return Err(FenceError::OldBlock { view, block_view });
             }
-            if !vote.is_signed_by(key, committees.genesis(), request.shard, &root) {
+            if !vote.is_signed_by(
+                key,
+                committees.genesis(),
+                request.shard,
+                &root,
+                header.last_record(),
+            ) {
                 return Err(FenceError::InvalidSignature { signer_index });
             }
             previous_index = Some(signer_index);

@@ -23,7 +23,7 @@ use crate::{
     header::{BlockVersion, ConfigurationStamp, Header, HeaderExtension},
     key_change::{ChangeKind, KeyChange, Seats},
     keys::SpendingKey,
-    recovery::{RecoveryRecord, SignedRecord},
+    recovery::{RecordSummary, RecoveryRecord, SignedRecord},
     signature::SigningKey,
     tag::TagSigningKey,
 };
@@ -279,13 +279,19 @@ impl TestNetwork {
         shard: ShardId,
         signer_index: u8,
         root: &Digest,
+        record: Option<&RecordSummary>,
         view: u64,
     ) -> FenceVote {
         let seeds = &self.node_seeds[&ChainId::Shard(shard)];
         let key = SigningKey::from_seed(&seeds[usize::from(signer_index)]);
-        FenceVote::new(&self.genesis, shard, root, view, |namespace, message| {
-            key.sign(namespace, message)
-        })
+        FenceVote::new(
+            &self.genesis,
+            shard,
+            root,
+            record,
+            view,
+            |namespace, message| key.sign(namespace, message),
+        )
     }
 
     /// Returns a fence for `nonce` with the shard's `header`, whose signers have last voted in `view`.
@@ -295,7 +301,7 @@ impl TestNetwork {
         let sign = |index| {
             (
                 index as u8,
-                self.sign_fence(shard, index as u8, &tree.root(), view),
+                self.sign_fence(shard, index as u8, &tree.root(), header.last_record(), view),
             )
         };
         Fence {

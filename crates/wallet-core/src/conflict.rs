@@ -102,7 +102,7 @@ impl Context {
 
     /// Fails if the block of a new fence is not in the stored history. A later block shows that only if
     /// no gateway could extend that history, and one `has_certified_conflict`.
-    async fn compare_with_fence(&self, has_certified_conflict: bool) -> Result<()> {
+    pub(crate) async fn compare_with_fence(&self, has_certified_conflict: bool) -> Result<()> {
         let Some(stored) = self.read_cursor().await?.header else {
             return Ok(());
         };

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use shardnote_protocol::{digest::Digest, header::Header};
 use tokio::sync::watch;
 
 use crate::platform::Clock;
@@ -42,6 +43,8 @@ pub(crate) struct FenceState {
     pub passed_count: u64,
     /// The highest block of any verified fence.
     pub final_height: u64,
+    /// The digest of the last recovery record in the block of the last verified fence.
+    record_digest: Option<Digest>,
     /// Whether the last fence has failed.
     pub has_failed: bool,
     pub poller_count: usize,
@@ -60,6 +63,21 @@ pub(crate) struct FenceState {
 pub struct FenceTracker(watch::Sender<FenceState>);
 
 impl FenceState {
+    /// Records the block of a verified fence.
+    pub fn record_block(&mut self, header: &Header) {
+        self.final_height = self.final_height.max(header.height);
+        self.record_digest = header.last_record().map(|record| record.digest);
+    }
+
+    /// Tells whether `header` has the same last record as the block of the last fence. Heights show
+    /// nothing otherwise, because two restores can use the same heights and views (rule RESTART-4).
+    pub fn is_on_fenced_branch(&self, header: Option<&Header>) -> bool {
+        header
+            .and_then(Header::last_record)
+            .map(|record| record.digest)
+            == self.record_digest
+    }
+
     pub fn record_pass(&mut self, fence: VerifiedFence) {
         self.passed_count = self.passed_count.max(fence.index + 1);
         self.read_height = self.read_height.max(fence.height);

@@ -329,8 +329,10 @@ impl NodeHandler for MockNode {
         let ChainId::Shard(shard) = self.chain else {
             panic!("a gateway asked chain={} for a fence", self.chain);
         };
+        let record = (self.blocks.head.borrow().as_ref())
+            .and_then(|head| head.proof.header.last_record().cloned());
         let network = self.blocks.network.lock().unwrap();
-        Ok(network.sign_fence(shard, self.signer_index, root, view))
+        Ok(network.sign_fence(shard, self.signer_index, root, record.as_ref(), view))
     }
 
     fn get_head(&self) -> Option<ChainHead> {

@@ -3,6 +3,7 @@
 use shardnote_ledger::{execute_block, execute_pruned_block};
 use shardnote_protocol::{
     block::{Block, Body},
+    fence::{FenceError, FenceRequest},
     recovery::{Acceptance, FIRST_VIEW_STEP, SignedRecord},
 };
 
@@ -431,4 +432,33 @@ fn the_record_of_a_zone_or_a_shard_must_inherit_the_last_record_of_the_root() {
     let mut record = minting_ledger.create_record(SHARD_CHAIN, 1).record;
     record.inherited_records = vec![root_record.summarize()];
     assert_breaks_rule(minting_ledger.apply_record(&record), "RESTART-1");
+}
+
+/// Rule FENCE-1. Two restores choose the same first view, and the undone branch has the higher views.
+#[test]
+fn a_fence_vote_counts_only_for_the_branch_of_its_record() {
+    let chain = ChainId::Shard(ShardId(0));
+    let [undone, current] = [5, 1].map(|block_count| {
+        let mut ledger = create_running_ledger();
+        let mut record = ledger.create_record(chain, 1).record;
+        record.nonces[0] = block_count;
+        ledger.apply_record(&record).unwrap();
+        (0..block_count).for_each(|_| drop(extend_chain(&mut ledger, chain)));
+        ledger.chains[&chain].state.header.clone()
+    });
+    assert!(undone.context.view > current.context.view);
+    let network = create_ledger().network;
+    let request = FenceRequest {
+        shard: ShardId(0),
+        nonce: [1; 32],
+    };
+    let mut fence = network.build_fence(&request.nonce, current.context.view, &current);
+    let result = fence.verify(&network.create_tracker(), &request);
+    assert_eq!(result, Ok(current.height));
+    fence.block.proof = network.certify_header(&undone);
+    let result = fence.verify(&network.create_tracker(), &request);
+    assert_eq!(
+        result,
+        Err(FenceError::InvalidSignature { signer_index: 0 })
+    );
 }

@@ -13,7 +13,13 @@ fn list_signed_views(network: &Network) -> Vec<u64> {
     let mut views = Vec::new();
     for (peer, node) in &network.cluster.nodes {
         if let Ok(vote) = node.services.sign_fence(&ROOT) {
-            assert!(vote.is_signed_by(&keys[usize::from(peer.index)], genesis, ShardId(0), &ROOT));
+            assert!(vote.is_signed_by(
+                &keys[usize::from(peer.index)],
+                genesis,
+                ShardId(0),
+                &ROOT,
+                None
+            ));
             views.push(vote.view);
         }
     }

@@ -31,11 +31,11 @@ pub(super) async fn fetch_fence(
 ) -> Option<VerifiedFence> {
     let index = context.fences().begin_request();
     let clock_offset_ms = read_clock_offset_ms(&*context.clock);
-    let height = ask_gateways(context, gateways).await?.height;
-    (context.fences()).update(|state| state.final_height = state.final_height.max(height));
+    let header = ask_gateways(context, gateways).await?;
+    (context.fences()).update(|state| state.record_block(&header));
     Some(VerifiedFence {
         index,
-        height,
+        height: header.height,
         confirmed_at: context.clock.monotonic_time(),
         clock_offset_ms,
     })

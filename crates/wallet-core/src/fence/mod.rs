@@ -1,7 +1,7 @@
 //! Rule FENCE-4: a wallet's answers cover everything that was saved before the question.
 //!
-//! A fence *passes* once the wallet has read its home shard up to the fence's block. Fences belong
-//! to one process, and none is stored, because a later process asks later questions.
+//! A fence *passes* once the wallet has read its home shard up to the fence's block, on that block's branch.
+//! Fences belong to one process, and none is stored, because a later process asks later questions.
 
 mod fetch;
 mod schedule;
@@ -94,6 +94,10 @@ impl Context {
             }),
             _ => state.record_failure(),
         });
+        // A gateway with an undone branch reports no error, so no failed sync would show that conflict.
+        if fence.is_some() && !self.read_store(|store| store.is_on_fenced_branch()).await? {
+            self.compare_with_fence(false).await?;
+        }
         result
     }
 

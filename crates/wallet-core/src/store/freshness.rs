@@ -43,8 +43,15 @@ impl Store<'_> {
             timestamp_ms: synced.timestamp_ms.max(self.account.genesis.timestamp_ms),
             is_stale: self
                 .fence_height
-                .is_none_or(|height| synced.height < height),
+                .is_none_or(|height| synced.height < height)
+                || !self.is_on_fenced_branch()?,
         })
+    }
+
+    /// Tells whether the cursor has the same last recovery record as the block of the last fence.
+    pub(crate) fn is_on_fenced_branch(&self) -> Result<bool> {
+        let header = self.read_cursor()?.header;
+        Ok((self.account.fences).read(|state| state.is_on_fenced_branch(header.as_ref())))
     }
 
     /// Fails while [`SyncState::is_stale`].

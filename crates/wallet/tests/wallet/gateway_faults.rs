@@ -283,6 +283,29 @@ async fn replaced_history_is_reported_whether_shorter_or_longer() {
     }
 }
 
+/// Rule FENCE-4. Both restores use the same first view, and the undone branch is longer.
+#[tokio::test]
+async fn fence_of_a_second_restore_does_not_pass_on_the_undone_branch() {
+    let harness = Harness::start().await;
+    harness.lock_chains().advance_epochs(2);
+    let undone = harness.start_stale_gateway().await;
+    for (nonce, gateway) in [(1, &harness.gateway), (2, &undone)] {
+        let mut chains = gateway.lock_chains();
+        let mut record = (chains.ledger.create_record(ChainId::Shard(ShardId(0)), 1)).record;
+        record.nonces[0] = nonce;
+        chains.ledger.apply_record(&record).unwrap();
+    }
+    undone.lock_chains().advance_epochs(5);
+    drop((harness.restore_wallet("shop", 0, &harness.founder_mnemonic)).await);
+    let wallet = harness.open_wallet("shop", &[&undone]).await;
+    wallet.sync().await.unwrap();
+    assert!(wallet.read_sync_state().await.unwrap().is_stale);
+
+    let wallet = (harness.open_wallet("shop", &[&undone, &harness.gateway])).await;
+    let error = wallet.sync().await.err().expect("the sync has succeeded");
+    assert_eq!(error.code(), "history_conflict");
+}
+
 #[tokio::test]
 async fn url_with_unsupported_part_is_refused_without_printing_it() {
     let harness = Harness::start().await;
