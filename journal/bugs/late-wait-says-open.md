@@ -9,5 +9,6 @@ No wait could say a final `unpaid`, because only the block of a complete sync ma
 a paid result as stale. The generator reports `missed_payment_causes`: `said_open`, `unminted` and `unknown`.
 
 **Test.** `wait_that_ends_far_behind_does_not_call_its_invoice_open`. `wallet_changes_its_entry_gateway_only_once_while_all_are_late` had expected `open`.
+A model that tested the first fix found that it ignored the tail tables: `wait_without_its_tail_tables_does_not_call_its_invoice_open`.
 
 **Cost.** An unpaid wait on a shard that has stopped for 10 epochs now ends with an error. A wait that is less far behind still says `open`, with the outcome `wait`.

@@ -6,6 +6,7 @@ use shardnote_pir::RecordUpdate;
 use shardnote_protocol::header::Header;
 use shardnote_wallet_core::{context::Context, error::GatewayFault};
 
+use super::tail::TailProgress;
 use crate::operators::OperatorPool;
 
 /// A stream is late once its newest block is this much older than its most timely one was.
@@ -28,7 +29,10 @@ pub(super) struct LagMonitor {
     withheld_at: Option<Duration>,
     /// When an update has last had an answer from a large table.
     large_answer_at: Option<Duration>,
+    /// When the newest block was due, and the last one whose minted leaves are read.
+    newest_due_at: Duration,
     read_time: Duration,
+    tail: TailProgress<Duration>,
     /// The oldest block whose minted leaves the reader has not reached. No failover resets it.
     unread_block: Option<MintingBlock>,
 }
@@ -51,7 +55,9 @@ impl LagMonitor {
             unread_mint: None,
             withheld_at: None,
             large_answer_at: None,
+            newest_due_at: Duration::ZERO,
             read_time: Duration::ZERO,
+            tail: TailProgress::new(Duration::ZERO),
             unread_block: None,
         }
     }
@@ -65,7 +71,12 @@ impl LagMonitor {
 
     /// Returns the monotonic time up to which the streams have delivered the shard's blocks and tables.
     pub fn read_time(&self) -> Duration {
-        self.read_time
+        self.read_time.min(self.tail.read_block())
+    }
+
+    /// Like [`TailProgress::record_update`]. Must follow [`Self::check_tables`] for the same update.
+    pub fn record_tail(&mut self, header: &Header, is_tail_long: bool, tail_position: u64) {
+        (self.tail).record_update(self.newest_due_at, header, is_tail_long, tail_position);
     }
 
     /// Restarts the timeout of [`Self::check_fence`].
@@ -107,6 +118,7 @@ impl LagMonitor {
             active_time_ms: newest.1,
             due_at: received_at.saturating_sub(Duration::from_millis(delay_ms as u64)),
         };
+        self.newest_due_at = block.due_at;
         self.advance_read_time(block, next_position);
         self.unread_mint = [self.unread_mint, Some(newest)]
             .into_iter()

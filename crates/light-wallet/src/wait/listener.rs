@@ -68,7 +68,7 @@ pub(super) struct Listener {
     received_at: Duration,
     /// No request starts earlier.
     resume_at: Duration,
-    tail: TailProgress,
+    tail: TailProgress<u64>,
     /// When an update has skipped unminted blocks, until the caller takes it.
     pub tail_gap_at: Option<Duration>,
 }
@@ -334,13 +334,14 @@ impl Listener {
         }
         let tail_position = self.updates.reader().tail_position();
         let is_tail_long = is_tail_long || tail_position < omitted_end;
+        (self.lag).record_tail(&header, is_tail_long, tail_position);
         match has_tail_gap {
             true => self.tail_gap_at = Some(received_at),
-            false => (self.tail).record_update(&header, is_tail_long, tail_position),
+            false => (self.tail).record_update(header.height, &header, is_tail_long, tail_position),
         }
         lag_result?;
         Ok(Step::Stored {
-            height: (self.updates.checked_height()).min(self.tail.read_height()),
+            height: (self.updates.checked_height()).min(self.tail.read_block()),
             is_applied: is_verified || has_tail_gap,
         })
     }

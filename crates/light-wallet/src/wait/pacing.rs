@@ -61,11 +61,12 @@ impl StreamPacer {
         result.inspect_err(|fault| self.record_fault(fault, clock.monotonic_time()))
     }
 
-    /// Counts `fault` if load can be its cause. Its `time` must depend on no payment.
+    /// Counts `fault` if load or a restart can be its cause. Its `time` must depend on no payment.
     pub fn record_fault(&self, fault: &GatewayFault, time: Duration) {
         if !matches!(
             fault,
-            GatewayFault::Api(ApiError::Overloaded { .. }) | GatewayFault::PeerFailed { .. }
+            GatewayFault::Api(ApiError::Overloaded { .. } | ApiError::NotFound { .. })
+                | GatewayFault::PeerFailed { .. }
         ) {
             return;
         }

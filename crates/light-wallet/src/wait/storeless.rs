@@ -223,6 +223,7 @@ impl<'a, F: FnMut()> StorelessListener<'a, F> {
         let (header, now) = (update.proof.header.clone(), context.clock.monotonic_time());
         self.lag.record_answers(&update, now);
         self.has_tail_gap |= update.has_tail_gap;
+        let (is_tail_long, omitted_end) = (update.is_tail_long, update.omitted_end);
         if !update.answers.is_empty() || !update.tail_answers.is_empty() {
             (self.fault_count, self.has_expired) = (0, false);
         }
@@ -234,7 +235,15 @@ impl<'a, F: FnMut()> StorelessListener<'a, F> {
         let values = records.iter().map(|record| open_record(context, record));
         // The invoice has one payment, which both a tail table and the table of its seal can hold.
         self.record_value(values.max().unwrap_or(0));
-        (self.lag).check_tables(pool, &header, self.position.reader.next_position(), now)
+        let result =
+            (self.lag).check_tables(pool, &header, self.position.reader.next_position(), now);
+        let tail_position = self.position.reader.tail_position();
+        (self.lag).record_tail(
+            &header,
+            is_tail_long || tail_position < omitted_end,
+            tail_position,
+        );
+        result
     }
 
     /// Continues at a new checkpoint, after a complete sync if either tree has an unread leaf.

@@ -2,35 +2,42 @@
 
 use shardnote_protocol::header::Header;
 
-pub(super) struct TailProgress {
-    read_height: u64,
-    /// The height and the batch count of a later block, until the tail tables have reached it.
-    unread_block: Option<(u64, u64)>,
+/// `T` identifies a block, by its height or by its time.
+pub(super) struct TailProgress<T> {
+    read_block: T,
+    /// A later block with its batch count, until the tail tables have reached it.
+    unread_block: Option<(T, u64)>,
 }
 
-impl TailProgress {
-    /// Starts after the block at `height`.
-    pub fn new(height: u64) -> Self {
+impl<T: Copy> TailProgress<T> {
+    /// Starts after `block`.
+    pub fn new(block: T) -> Self {
         Self {
-            read_height: height,
+            read_block: block,
             unread_block: None,
         }
     }
 
-    /// Returns the height up to which the records leave out no payment for longer than a mint takes.
-    pub fn read_height(&self) -> u64 {
-        self.read_height
+    /// Returns the block up to which the records leave out no payment for longer than a mint takes.
+    pub fn read_block(&self) -> T {
+        self.read_block
     }
 
-    /// Records the update with `header`, after which the local leaves before `tail_position` are read.
-    pub fn record_update(&mut self, header: &Header, is_tail_long: bool, tail_position: u64) {
+    /// Records the update of `block` with `header`, after which the local leaves before `tail_position` are read.
+    pub fn record_update(
+        &mut self,
+        block: T,
+        header: &Header,
+        is_tail_long: bool,
+        tail_position: u64,
+    ) {
         let batch_count = (header.shard_summary()).map_or(0, |(_, summary)| summary.batch_count);
-        let blocks = [self.unread_block.take(), Some((header.height, batch_count))];
-        for (height, batch_count) in blocks.into_iter().flatten() {
+        let blocks = [self.unread_block.take(), Some((block, batch_count))];
+        for (block, batch_count) in blocks.into_iter().flatten() {
             if is_tail_long && batch_count > tail_position {
-                return self.unread_block = Some((height, batch_count));
+                return self.unread_block = Some((block, batch_count));
             }
-            self.read_height = height;
+            self.read_block = block;
         }
     }
 }

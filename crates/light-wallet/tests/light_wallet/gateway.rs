@@ -87,6 +87,10 @@ pub enum Fault {
     WithholdAnswers,
     /// Like that, but the first answer follows in the update with which the wallet's timeout ends.
     DelayFirstAnswer,
+    /// Its streams of records have no answers from tail tables.
+    WithholdTailAnswers,
+    /// It refuses streams of records, as until its first seal after a restart.
+    NoSeal,
     /// It no longer has the record tables, as after a restart.
     ExpiredTables,
     /// It inverts a bit of each record, after a valid MAC.
@@ -200,6 +204,7 @@ impl MemoryGateway {
                     }
                     (Some(fault), Ok(RecordReply::Update(mut update))) => {
                         update.answers.retain(|_| fault != Fault::WithholdAnswers);
+                        (update.tail_answers).retain(|_| fault != Fault::WithholdTailAnswers);
                         for answer in update
                             .answers
                             .iter_mut()
@@ -259,6 +264,9 @@ impl MemoryGateway {
                     detail: "the process is full".into(),
                 })
             }
+            Some(Fault::NoSeal) if method.ends_with("/StreamRecords") => Err(ApiError::NotFound {
+                detail: "the gateway has no recent seal".into(),
+            }),
             Some(Fault::NoFences) if method.ends_with("/GetFence") => Err(ApiError::NotFound {
                 detail: "no quorum".into(),
             }),

@@ -302,6 +302,25 @@ async fn wait_that_ends_far_behind_does_not_call_its_invoice_open() {
     }
 }
 
+/// Rules LIGHT-8 and LIGHT-9.
+#[tokio::test(start_paused = true)]
+async fn wait_without_its_tail_tables_does_not_call_its_invoice_open() {
+    for (fault, expected) in [
+        (Some(Fault::WithholdTailAnswers), Err("stale")),
+        (None, Ok(Some(Outcome::Wait))),
+    ] {
+        let world = World::start().await;
+        let phone = world.create_wallet().await;
+        let (entry, _) = phone.issue_entry(Invoice, None).await.unwrap();
+        world.cut_off_chains(&[ChainId::Root]);
+        world.set_all_faults(fault);
+        let watch = phone.watch_request(entry.id.parse().unwrap(), 20 * EPOCH, |_| {});
+        let (result, ()) = tokio::join!(watch, run_traffic(&world, 20));
+        let result = result.map(|entry| entry.outcome);
+        assert_eq!(result.map_err(|error| error.code()), expected, "{fault:?}");
+    }
+}
+
 /// Rule HEAD-9.
 #[tokio::test(start_paused = true)]
 async fn device_with_an_outdated_head_pays_while_only_3_operators_run() {

@@ -21,11 +21,21 @@ fn count_calls(world: &World, method: &str) -> usize {
 /// The shortest delays allow 6 attempts in the first 0.9 epochs, and then one in each epoch.
 #[tokio::test(start_paused = true)]
 async fn refused_wait_backs_off_and_then_shows_its_payment() {
+    let method = "StreamRecords";
+    check_backoff_of_wait(Fault::Overloaded { method }).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn wait_backs_off_while_no_gateway_is_ready() {
+    check_backoff_of_wait(Fault::NoSeal).await;
+}
+
+async fn check_backoff_of_wait(fault: Fault) {
     let world = World::start().await;
     let phone = world.create_wallet().await;
     let (entry, invoice) = phone.issue_entry(Invoice, None).await.unwrap();
     let method = "StreamRecords";
-    world.set_all_faults(Some(Fault::Overloaded { method }));
+    world.set_all_faults(Some(fault));
     let end_overload = async {
         world.save_income(REMOTE_SHARD, &invoice, 50);
         world.wait_for_epochs(20).await;
