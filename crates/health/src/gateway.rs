@@ -88,6 +88,17 @@ pub fn assess_gateway(observation: &GatewayObservation) -> Health {
     } else {
         Warning
     };
+    // A chain whose nodes have long shown no block is stalled. Every answer needs the root.
+    let is_loading = chains.iter().any(|chain| {
+        chain.head.height == 0
+            && (chain.chain == ChainId::Root
+                || chain.certified_tip.height > 0
+                || chain.idle_ms <= time.max_age_ms())
+    });
+    let empty_severity = match is_loading {
+        true => Critical,
+        false => stale_severity.max(Incomplete),
+    };
     type Condition = fn(ObservationTime, &FollowedChain) -> bool;
     let rules: [(_, _, _, Condition); _] = [
         (
@@ -97,7 +108,7 @@ pub fn assess_gateway(observation: &GatewayObservation) -> Health {
             |_, chain| chain.has_conflict,
         ),
         (
-            Critical,
+            empty_severity,
             "no_blocks",
             "the archive has no block yet of",
             |_, chain| chain.head.height == 0,

@@ -245,6 +245,10 @@ fn assesses_a_gateway() {
             (chain.head, chain.certified_tip) = (tip, tip);
         }
     }
+    fn wait_without_blocks(gateway: &mut GatewayObservation, chain_count: usize) {
+        set_tips(gateway, chain_count, Tip::default());
+        (gateway.chains[..chain_count].iter_mut()).for_each(|chain| chain.idle_ms = 5001);
+    }
     let rows: &[Row<GatewayObservation>] = &[
         (|_| {}, ""),
         (|gateway| set_tips(gateway, 2, OLD), "warning:stalled"),
@@ -259,6 +263,14 @@ fn assesses_a_gateway() {
         ),
         (
             |gateway| set_tips(gateway, 1, Tip::default()),
+            "critical:no_blocks",
+        ),
+        (
+            |gateway| wait_without_blocks(gateway, 1),
+            "incomplete:no_blocks",
+        ),
+        (
+            |gateway| wait_without_blocks(gateway, 3),
             "critical:no_blocks",
         ),
         (
