@@ -173,6 +173,8 @@ pub struct SlotLoad {
     starts: Semaphore,
     /// The updates until the overload ends, or 0 without one.
     overload_update_count: AtomicUsize,
+    /// The same since the process was last full or late.
+    shortage_update_count: AtomicUsize,
     history: Mutex<UpdateHistory>,
     streams: Mutex<CountedStreams>,
 }
@@ -214,6 +216,7 @@ impl SlotLoad {
             slot_limit: AtomicUsize::new(0),
             starts: Semaphore::new(0),
             overload_update_count: AtomicUsize::new(0),
+            shortage_update_count: AtomicUsize::new(0),
             history: Mutex::default(),
             streams: Mutex::default(),
         });
@@ -242,7 +245,7 @@ impl SlotLoad {
         (CountedSlots { load, sequence }, receiver)
     }
 
-    /// Ends streams until at most `slot_limit` slots remain, which starts an overload. It ends the newest,
+    /// Ends streams until at most `slot_limit` slots remain. It ends the newest,
     /// so all operators end the streams of the same wallets.
     pub fn shed_streams(&self, slot_limit: usize) {
         let mut streams = self.lock_streams();
@@ -252,7 +255,6 @@ impl SlotLoad {
         {
             self.slot_count.fetch_sub(slot_count, Ordering::Relaxed);
             self.starts.forget_permits(usize::MAX);
-            self.record_refusal();
         }
     }
 
@@ -266,6 +268,11 @@ impl SlotLoad {
             false => (self.overload_update_count.load(Ordering::Relaxed)).saturating_sub(1),
         };
         (self.overload_update_count).store(update_count, Ordering::Relaxed);
+        let update_count = match self.is_full() {
+            true => OVERLOAD_UPDATE_COUNT,
+            false => (self.shortage_update_count.load(Ordering::Relaxed)).saturating_sub(1),
+        };
+        (self.shortage_update_count).store(update_count, Ordering::Relaxed);
         let counts = &mut history.start_counts;
         // A cancelled request can return permits of an earlier update.
         counts[0] = counts[0].saturating_sub(self.starts.forget_permits(usize::MAX));
@@ -282,6 +289,18 @@ impl SlotLoad {
     /// Prolongs the overload, because the refused wallet will return.
     pub fn record_refusal(&self) {
         (self.overload_update_count).store(OVERLOAD_UPDATE_COUNT, Ordering::Relaxed);
+    }
+
+    /// Starts or prolongs an overload, because the tables are late.
+    pub fn record_shortage(&self) {
+        self.record_refusal();
+        (self.shortage_update_count).store(OVERLOAD_UPDATE_COUNT, Ordering::Relaxed);
+    }
+
+    /// Tells whether the process has recently been full or late. A catch-up costs several times as much as a live
+    /// stream, so the slots then go to new waits, which are on time.
+    pub fn has_shortage(&self) -> bool {
+        self.shortage_update_count.load(Ordering::Relaxed) > 0
     }
 
     pub fn is_full(&self) -> bool {
@@ -344,6 +363,18 @@ mod tests {
             }
             assert_eq!(meter.slot_limit() > 20_000, expected);
         }
+    }
+
+    #[test]
+    fn a_shortage_ends_after_4_epochs_although_refusals_prolong_the_overload() {
+        let load = SlotLoad::new(1000);
+        load.record_shortage();
+        for _ in 0..OVERLOAD_UPDATE_COUNT {
+            assert!(load.has_shortage());
+            load.record_refusal();
+            load.update_limit(1000);
+        }
+        assert!(load.is_overloaded() && !load.has_shortage());
     }
 
     const CAPACITY: usize = 20_000;

@@ -65,6 +65,8 @@ const MAX_UNSENT_REPLY_COUNT: usize = 16;
 const START_EPOCH_PERCENTAGE: u32 = 50;
 /// The tables of 3.5 s at the peak, which is longer than a failover takes.
 const CATCH_UP_BYTE_COUNT: usize = 48 << 20;
+/// The tables of 1.1 s at the peak. A new wait is less far behind.
+const NEW_WAIT_BYTE_COUNT: usize = 16 << 20;
 
 type Task = Result<Infallible, GatewayError>;
 
@@ -254,7 +256,7 @@ impl RecordService {
     }
 
     /// In an overload, refuses a wallet's query beyond the limit, so that the running ones stay on time.
-    /// One that is far behind them counts several times, and needs earlier such queries to have caught up.
+    /// One that is behind them is refused during a shortage. One that is far behind counts several times, and needs earlier such queries to have caught up.
     async fn admit_stream(&self, position: u64, slot_count: usize) -> Result<(), ApiError> {
         let (load, epoch) = (&self.passes.load, self.state.epoch);
         if !load.is_overloaded() {
@@ -262,8 +264,12 @@ impl RecordService {
         }
         let [own_bytes, live_bytes] = [position, self.passes.progress().answered_position]
             .map(|position| self.state.read_ledger().count_table_bytes(position));
-        let weight = 1 + own_bytes.saturating_sub(live_bytes) / CATCH_UP_BYTE_COUNT;
-        if load.is_full() || weight > 1 && self.state.measure_catch_up_delay() > epoch {
+        let behind_bytes = own_bytes.saturating_sub(live_bytes);
+        let weight = 1 + behind_bytes / CATCH_UP_BYTE_COUNT;
+        if load.is_full()
+            || behind_bytes > NEW_WAIT_BYTE_COUNT && load.has_shortage()
+            || weight > 1 && self.state.measure_catch_up_delay() > epoch
+        {
             return Err(self.refuse_load());
         }
         let start = load.wait_for_start(weight * slot_count);

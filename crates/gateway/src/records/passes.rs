@@ -16,7 +16,7 @@ use tokio::time::{Instant, MissedTickBehavior, interval, timeout};
 
 use super::load::{BusyClock, LoadMeter, SlotLoad};
 use super::schedule::{Cursor, PassId, PassSchedule, StreamClass};
-use super::shedding::{AnsweredTable, SpeedMeter};
+use super::shedding::{AnsweredTable, Lateness, SpeedMeter};
 use super::{RecordState, Task};
 use crate::monitoring::WorkloadMetrics;
 use crate::tables::convert_error;
@@ -236,10 +236,14 @@ async fn dispatch_passes(
             speed_meter.reset();
         } else if answered_position > progress.borrow().answered_position
             && let Some(table) = describe_table(&records, &ledger, answered_position - 1, &load)
-            && let Some(capacity) = speed_meter.record_table(table)
+            && let Some(lateness) = speed_meter.record_table(table)
         {
-            meter.set_capacity(capacity);
-            load.shed_streams(meter.slot_limit());
+            // The wallets that other operators have shed must not return through this one.
+            load.record_shortage();
+            if let Lateness::Lasting { capacity } = lateness {
+                meter.set_capacity(capacity);
+                load.shed_streams(meter.slot_limit());
+            }
         }
         // Every wait is delayed while a live pass remains, however few cores it uses.
         busy_clock.set_pass_share(match answered_position < table_end {
@@ -363,6 +367,7 @@ mod tests {
         let (service, _, _tasks) = start_service();
         let mut streams = [(); 3].map(|()| open_stream(&service).skip(1));
         let load = &service.passes.load;
+        load.record_shortage();
         load.shed_streams(2);
         assert!(load.is_full() && load.slot_count() == 2);
         let messages = streams

@@ -25,6 +25,15 @@ pub struct AnsweredTable {
     pub slot_count: usize,
 }
 
+/// The state of a process whose tables have been late for a whole run.
+pub enum Lateness {
+    CatchingUp,
+    /// It has kept up with this many slots.
+    Lasting {
+        capacity: usize,
+    },
+}
+
 /// Measures the *speed* of a late process: the seconds of seals that it answers in a second.
 pub struct SpeedMeter {
     epoch: Duration,
@@ -45,8 +54,8 @@ impl SpeedMeter {
         self.run_start = None;
     }
 
-    /// Returns the slots that would keep the process fully busy, if it is late and does not catch up.
-    pub fn record_table(&mut self, table: AnsweredTable) -> Option<usize> {
+    /// Returns the result of the run that `table` completes, if any.
+    pub fn record_table(&mut self, table: AnsweredTable) -> Option<Lateness> {
         if table.delay < self.epoch * LATE_EPOCH_PERCENTAGE / 100 {
             self.reset();
             return None;
@@ -59,8 +68,13 @@ impl SpeedMeter {
         // The next run starts after the passes that still have the ended streams.
         self.reset();
         let speed = (table.seal_time.saturating_sub(start.seal_time)).div_duration_f64(duration);
-        let slot_count = (start.slot_count + table.slot_count) as f64 / 2.0;
-        (speed < MAX_SPEED).then(|| (slot_count * speed.max(MIN_SPEED)) as usize)
+        // Other operators may just have ended streams that the passes still had.
+        let slot_count = start.slot_count.max(table.slot_count) as f64;
+        let capacity = (slot_count * speed.max(MIN_SPEED)) as usize;
+        Some(match speed < MAX_SPEED {
+            true => Lateness::Lasting { capacity },
+            false => Lateness::CatchingUp,
+        })
     }
 }
 
@@ -87,14 +101,15 @@ mod tests {
             time = time.max(build_time) + TICK_SECONDS * slot_count as f64 / get_capacity(time);
             delay = time - build_time;
             max_delay = max_delay.max(delay);
-            let capacity = meter.record_table(AnsweredTable {
+            let lateness = meter.record_table(AnsweredTable {
                 time: Duration::from_secs_f64(time),
                 seal_time: Duration::from_secs_f64(seal_time),
                 delay: Duration::from_secs_f64(delay),
                 slot_count,
             });
-            slot_count =
-                capacity.map_or(slot_count, |capacity| slot_count.min(capacity * 85 / 100));
+            if let Some(Lateness::Lasting { capacity }) = lateness {
+                slot_count = slot_count.min(capacity * 85 / 100);
+            }
         }
         (slot_count, max_delay, delay)
     }

@@ -555,6 +555,9 @@ mod tests {
         assert_eq!(answers, Ok(vec![false, true, true]));
         assert_eq!(call_counts[1].load(Ordering::Relaxed), 2);
         mark_silent(&mut peers, 4);
+        // With a current window the peer is only behind, so the wallet keeps its manifest.
+        let reply = peers.forward_during(&requests, false, async { Ok(()) });
+        assert_eq!(reply.await, Ok(Err(PeerFailure { peer_index: 0 })));
         let result = forward_requests(&peers, &requests).await;
         assert!(
             matches!(result, Err(ApiError::NotFound { .. })),
