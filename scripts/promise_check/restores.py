@@ -161,8 +161,11 @@ class RestoreSequence:
     def _damage_backup(self) -> None:
         """Deletes the increment before the newest backup, or flips a bit in it."""
         self._run_backup()
-        number = self.increments.pop().number
-        self._run_backup()
+        number = self.increments[-1].number
+        # Without its newest increment, a backup is an intact older one.
+        while self.increments[-1].number == number:
+            self._run_backup()
+        self.increments = [row for row in self.increments if row.number != number]
         path = self._get_path(f"{self.backup}/increments/000000/{number:010}")
         contents = bytearray(path.read_bytes())
         path.unlink()
