@@ -48,8 +48,8 @@ impl Progress {
         let (genesis, statuses) = (&store.account.genesis, store.read_shard_statuses()?);
         let epoch_ms = genesis.timing.epoch_ms;
         let cursor = store.read_cursor()?;
-        // Otherwise a gateway may withhold the statuses, which would delay only a cross-shard payer. A light
-        // wallet gets none during an outage.
+        // A gateway that withholds the statuses delays only a cross-shard payer, so that must not count as an
+        // outage. A light wallet gets none during an outage.
         let are_statuses_current = store.account.is_light()
             || statuses.as_ref().map_or(0, |statuses| statuses.epoch) >= cursor.minted_epoch();
         let is_minted_everywhere = |epoch| {
@@ -62,7 +62,8 @@ impl Progress {
         };
         let is_uniform_wait_over = parts.iter().all(|part| {
             let deadline_ms = part.timestamp_ms + u64::from(uniform_epoch_count) * epoch_ms;
-            (are_statuses_current && cursor.timestamp_ms() > deadline_ms)
+            let is_overdue = cursor.timestamp_ms() > deadline_ms;
+            (is_overdue && (part.sealed_epoch.is_none() || are_statuses_current))
                 || part.sealed_epoch.is_some_and(is_minted_everywhere)
         });
         Ok(Self {

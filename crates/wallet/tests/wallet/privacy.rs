@@ -1,10 +1,14 @@
 //! Rule PRIV-3: requests depend neither on what a wallet owns nor on whom it pays.
 
-use std::{future::poll_fn, pin::pin, time::Duration};
+use std::{pin::pin, task::Poll, time::Duration};
 
+use shardnote_protocol::chain::{ChainId, ZoneId};
 use shardnote_wallet::PaymentOptions;
 
 use crate::{harness::*, mock_gateway::Fault, simulated_host::Device};
+
+const TIMEOUT_EPOCH_COUNT: u32 = 20;
+const STEPS_PER_EPOCH: u32 = 50;
 
 #[tokio::test]
 async fn paid_and_unpaid_wallets_send_equal_requests() {
@@ -108,44 +112,67 @@ async fn compare_request_times(write_durations_ms: [u64; 2]) {
 
 #[tokio::test]
 async fn withholding_gateway_does_not_learn_the_destination() {
-    for serves_blocks in [false, true] {
+    for delay in [Delay::WithheldBlocks, Delay::WithheldStatus] {
         assert_eq!(
-            count_requests_of_withheld_payment(0, serves_blocks).await,
-            count_requests_of_withheld_payment(1, serves_blocks).await,
-            "the wait shows the destination with serves_blocks={serves_blocks}"
+            observe_delayed_payment(0, delay).await,
+            observe_delayed_payment(1, delay).await,
+            "the wait shows the destination with delay={delay:?}"
         );
     }
 }
 
-/// After the submission, the gateway serves no status, and later blocks only if `serves_blocks`.
-async fn count_requests_of_withheld_payment(payee_shard: u8, serves_blocks: bool) -> usize {
+/// The control, which `docs/privacy.md` lists among what remains.
+#[tokio::test]
+async fn same_shard_payment_returns_during_an_outage_without_a_status() {
+    let (_, epoch_count) = observe_delayed_payment(0, Delay::ZoneOutage).await;
+    assert!(
+        epoch_count < TIMEOUT_EPOCH_COUNT,
+        "epoch_count={epoch_count}"
+    );
+}
+
+/// What follows the block of a payment. The gateway serves no status in any case.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Delay {
+    WithheldBlocks,
+    WithheldStatus,
+    ZoneOutage,
+}
+
+/// Returns the times of the requests, and the number of epochs after which the payment has returned.
+async fn observe_delayed_payment(payee_shard: u8, delay: Delay) -> (Vec<Duration>, u32) {
     let harness = Harness::start().await;
     harness.create_founder(1000).await;
     let (payee, _) = harness.create_wallet("payee", payee_shard).await;
     let device = Device::restore(&harness, "payer").await;
+    let epoch = device.context.get_epoch_duration(1);
     let options = PaymentOptions {
-        timeout: Some(Duration::from_secs(600)),
+        timeout: Some(epoch * TIMEOUT_EPOCH_COUNT),
         ..PaymentOptions::default()
     };
     let request = build_request("wage", payee.address(), 10);
-    let (mut payment, gateway) = (
-        pin!(device.wallet.pay(&request, &options)),
-        &device.host.gateway,
-    );
-    let run_step = poll_fn(|context| {
-        let result = payment.as_mut().poll(context);
-        if !device.host.lock_state().submitted_transactions.is_empty() {
-            gateway.set_fault(Some(Fault::WithholdStatus));
-        } else if serves_blocks && gateway.has_fault(Fault::WithholdStatus) {
-            harness.lock_chains().advance_epochs(1);
+    let mut payment = pin!(tokio::task::unconstrained(
+        device.wallet.pay(&request, &options)
+    ));
+    for step_index in 1..10 * TIMEOUT_EPOCH_COUNT * STEPS_PER_EPOCH {
+        device.update_gateway(&harness);
+        let poll = futures::poll!(&mut payment);
+        let (mut state, mut chains) = (device.host.lock_state(), harness.lock_chains());
+        if let Poll::Ready(result) = poll {
+            let error_code = result.err().map(|error| error.code());
+            assert_eq!(error_code, (payee_shard == 1).then_some("wait_timeout"));
+            return (state.request_times.clone(), step_index / STEPS_PER_EPOCH);
         }
-        result
-    });
-    let error_code = device
-        .run_to_end(&harness, run_step)
-        .await
-        .err()
-        .map(|error| error.code());
-    assert_eq!(error_code, (payee_shard == 1).then_some("wait_timeout"));
-    device.host.lock_state().request_times.len()
+        state.time += epoch / STEPS_PER_EPOCH;
+        chains.mempool.append(&mut state.submitted_transactions);
+        if !chains.mempool.is_empty() && chains.save_mempool() {
+            device.host.gateway.set_fault(Some(Fault::WithholdStatus));
+            (chains.cut_off_chains)
+                .extend((delay == Delay::ZoneOutage).then_some(ChainId::Zone(ZoneId(0))));
+        }
+        if delay != Delay::WithheldBlocks && step_index % STEPS_PER_EPOCH == 0 {
+            chains.advance_epochs(1);
+        }
+    }
+    panic!("the payment has not returned");
 }
