@@ -10,5 +10,6 @@ a paid result as stale. The generator reports `missed_payment_causes`: `said_ope
 
 **Test.** `wait_that_ends_far_behind_does_not_call_its_invoice_open`. `wallet_changes_its_entry_gateway_only_once_while_all_are_late` had expected `open`.
 A model that tested the first fix found that it ignored the tail tables: `wait_without_its_tail_tables_does_not_call_its_invoice_open`.
+It also counted a sync without a fence: `sync_without_a_fence_does_not_make_a_wait_current`.
 
 **Cost.** An unpaid wait on a shard that has stopped for 10 epochs now ends with an error. A wait that is less far behind still says `open`, with the outcome `wait`.

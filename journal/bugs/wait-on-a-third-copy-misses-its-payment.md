@@ -6,12 +6,13 @@ wallet, at any times of one day. The third wait ended with `open`.
 **Cause.** The command [no longer synced](request-downloads-the-tail.md) before it issued, so all copies took the same tag key. The customer's third payment
 had the counter 2, and the wait has slots for 0 and 1.
 
-**Fix.** Rule HEAD-9: the probe before an invoice also looks up its next 4 keys, and skips the paid ones. It syncs only if all are paid. A sync after one hit
+**Fix.** Rule HEAD-9: the probe before an invoice also looks up the next 4 keys of both invoice series, and skips the paid ones. It syncs only if all are paid. A sync after one hit
 would have been simpler, but would show the gateway each first sale of another device.
 
-**Test.** `wait_on_each_copy_shows_a_customer_who_has_paid_all_earlier_copies`.
+**Test.** `wait_on_each_copy_shows_a_customer_who_has_paid_all_earlier_copies`. A second tester found that the first fix covered only the default expiry:
+`each_copy_gives_a_short_invoice_an_unpaid_key`.
 
-**Cost.** The probe has 5 instead of 1 lookups in the tag tables of the current day. Its gateway can learn that other devices have paid or have had 4 sales.
+**Cost.** The probe has 9 instead of 1 lookups in the tag tables of the current day. Its gateway can learn that other devices have paid or have had 4 sales.
 
 **Open.** Copies that issue before any of these invoices is paid still share a key: `wait_shows_a_customer_of_three_concurrent_invoices`. No fixed number of slots
 covers every counter, and each slot adds to every wait. A second one [doubled the passes](../member-path-at-the-peak.md) and made 800 payments/s fail. The web wallet

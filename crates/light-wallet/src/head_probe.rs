@@ -19,7 +19,7 @@ use crate::{
 
 /// The most tag tables whose queries are in progress at once.
 const MAX_CONCURRENT_QUERY_COUNT: usize = 8;
-/// The keys of the next invoices that a probe looks up. Each costs as much as the head.
+/// The keys of the next invoices that a probe looks up in each series. Each costs as much as the head.
 const INVOICE_KEY_COUNT: usize = 4;
 
 /// What the batches since the last sync say about the newest head that the device knows.
@@ -45,7 +45,7 @@ impl OperatorPool {
     }
 
     /// Like [`Self::probe_head`], and makes the next invoice skip the keys that are paid. That causes no
-    /// request, unless all the keys that it has looked up are paid.
+    /// request, unless all the keys that it has looked up in a series are paid.
     pub async fn probe_before_request(&self) -> Result<HeadState> {
         self.run_probe(INVOICE_KEY_COUNT).await
     }
@@ -65,7 +65,7 @@ impl OperatorPool {
             let (checkpoint, manifest) =
                 (self.fetch_manifest(Scope::Sync(cursor), Some(read_block))).await?;
             self.commit_findings(checkpoint.clone(), |_| Ok(())).await?;
-            if probe.invoice_keys.len() < invoice_key_count {
+            if probe.invoice_keys.is_empty() && invoice_key_count > 0 {
                 let list_keys =
                     move |store: &Store| list_next_invoice_keys(store, invoice_key_count);
                 probe.invoice_keys = self.context.read_store(list_keys).await?;
@@ -82,13 +82,19 @@ impl OperatorPool {
 
     async fn finish_probe(&self, probe: Probe) -> Result<HeadState> {
         let (keys, matched_keys) = (probe.invoice_keys, probe.matched_keys);
-        let unpaid_key = keys.iter().find(|key| !matched_keys.contains(key));
-        if matched_keys.contains(&KeyId::HEAD) || unpaid_key.is_none() && !keys.is_empty() {
+        let unpaid_keys: Option<Vec<_>> = (keys
+            .chunk_by(|first, second| first.series == second.series))
+        .map(|keys| keys.iter().copied().find(|key| !matched_keys.contains(key)))
+        .collect();
+        let Some(unpaid_keys) = unpaid_keys.filter(|_| !matched_keys.contains(&KeyId::HEAD)) else {
             return Ok(HeadState::MayBeSpent);
-        }
+        };
         // It writes also if no key is paid, so that the next request has the same delay.
-        if let Some(&KeyId { series, index }) = unpaid_key {
-            let write = move |store: &Store| write_next_index(store, series, index);
+        if !unpaid_keys.is_empty() {
+            let write = move |store: &Store| {
+                (unpaid_keys.iter())
+                    .try_for_each(|key| write_next_index(store, key.series, key.index))
+            };
             self.context.write_store(write).await?;
         }
         Ok(HeadState::Unspent)

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use shardnote_protocol::{
-    request::{MAX_INVOICE_DAY_COUNT, PaymentUri, RequestKind, get_tag_period},
+    request::{PaymentUri, RequestKind, get_tag_period},
     text::PaymentId,
 };
 use shardnote_wallet_core::{
@@ -177,21 +177,19 @@ fn order_indexes(gap: Range<u64>, next_index: u64) -> impl Iterator<Item = u64> 
     (next_index..gap.end).chain((gap.start..next_index).rev())
 }
 
-/// Returns at most `key_count` unissued keys, in the order in which invoices without a chosen expiry get them.
+/// Returns at most `key_count` unissued keys of each series that a new invoice can have, in the order in
+/// which invoices get them.
 pub(crate) fn list_next_invoice_keys(store: &Store, key_count: usize) -> Result<Vec<KeyId>> {
     let day = get_tag_period(store.read_cursor()?.ledger_time_ms());
-    let series = select_invoice_series(store, day + MAX_INVOICE_DAY_COUNT)?;
-    let mut indexes = order_indexes(read_gap(store, series)?, read_next_index(store, series)?);
-    let free_indexes =
-        std::iter::from_fn(|| find_free_index(store, series, indexes.by_ref()).transpose());
-    (free_indexes.take(key_count))
-        .map(|index| {
-            Ok(KeyId {
-                series,
-                index: index?,
-            })
-        })
-        .collect()
+    let ([_, invoice_series @ ..], mut keys) = (Series::list_payable(day), Vec::new());
+    for series in invoice_series {
+        let mut indexes = order_indexes(read_gap(store, series)?, read_next_index(store, series)?);
+        for _ in 0..key_count {
+            let index = find_free_index(store, series, indexes.by_ref())?;
+            keys.extend(index.map(|index| KeyId { series, index }));
+        }
+    }
+    Ok(keys)
 }
 
 fn assign_key(

@@ -119,7 +119,7 @@ impl LagMonitor {
             due_at: received_at.saturating_sub(Duration::from_millis(delay_ms as u64)),
         };
         self.newest_due_at = block.due_at;
-        self.advance_read_time(block, next_position);
+        self.advance_read_time(block, next_position, pool.context.genesis().timing.epoch_ms);
         self.unread_mint = [self.unread_mint, Some(newest)]
             .into_iter()
             .flatten()
@@ -143,11 +143,11 @@ impl LagMonitor {
     }
 
     /// Rule RECORD-9: a shard that stops minting within a tick leaves the rest of it to the tail tables.
-    fn advance_read_time(&mut self, newest: MintingBlock, next_position: u64) {
+    fn advance_read_time(&mut self, newest: MintingBlock, next_position: u64, epoch_ms: u64) {
         let is_read = |block: &MintingBlock| block.minted_count <= next_position;
         let older = self.unread_block.take_if(|block| is_read(block));
-        let is_stalled =
-            (self.unread_block).is_some_and(|block| block.active_time_ms == newest.active_time_ms);
+        let is_stalled = (self.unread_block)
+            .is_some_and(|block| newest.active_time_ms < block.active_time_ms + epoch_ms);
         let read_block = (is_read(&newest) || is_stalled).then_some(newest).or(older);
         self.read_time = read_block.map_or(self.read_time, |block| block.due_at);
         if !is_read(&newest) {

@@ -69,6 +69,8 @@ pub(crate) struct WaitOrigins(Arc<Mutex<Origins>>);
 struct Origins {
     /// The start and the checkpoint of this process's last complete sync.
     sync: Option<(Duration, Cursor)>,
+    /// The start of its last sync that has passed a fence.
+    read_time: Duration,
     /// The last request that this process has issued, until a wait takes it.
     request: Option<(Address, WaitStart)>,
     /// The result of [`find_first_position`] for the last update of the cursor, until a request takes it.
@@ -115,7 +117,7 @@ pub(crate) struct Waiter {
     poll_due_at: Duration,
     last_poll_end: Duration,
     last_success_at: Duration,
-    /// The time up to which streams and earlier syncs have read the shard without a gap.
+    /// The time up to which streams have read the shard without a gap.
     read_time: Duration,
 }
 
@@ -123,12 +125,17 @@ impl WaitOrigins {
     /// Runs a complete sync with its fence.
     pub async fn run_sync(&self, synchronizer: &Synchronizer) -> Result<()> {
         let context = &synchronizer.pool.context;
-        let started_at = context.clock.monotonic_time();
+        let (started_at, question) = (context.clock.monotonic_time(), context.begin_question());
         // Otherwise every poll would allocate and move the state of a sync, which is over 50 KB.
         let sync = Box::pin(synchronizer.sync_completely());
         Box::pin(context.sync_with_fence(sync)).await?;
         let cursor = context.read_cursor().await?;
-        self.lock_origins().sync = Some((started_at, cursor));
+        let is_stale = context.read_sync_state_for(question).await?.is_stale;
+        let mut origins = self.lock_origins();
+        origins.sync = Some((started_at, cursor));
+        if !is_stale {
+            origins.read_time = origins.read_time.max(started_at);
+        }
         Ok(())
     }
 
@@ -157,6 +164,10 @@ impl WaitOrigins {
         self.lock_origins().first_position =
             find_first_position(&checkpoint.cursor, status, timing.epoch_ms);
         pool.commit_findings(checkpoint, |_| Ok(())).await
+    }
+
+    fn get_read_time(&self) -> Duration {
+        self.lock_origins().read_time
     }
 
     fn get_sync_start(&self) -> Option<Duration> {
@@ -195,7 +206,7 @@ impl Waiter {
 
     /// Returns the monotonic time up to which the polls have read the home shard.
     pub fn get_read_time(&self) -> Duration {
-        (self.read_time).max(self.origins.get_sync_start().unwrap_or_default())
+        (self.read_time).max(self.origins.get_read_time())
     }
 
     /// Ends the stream and the periodic sync.
@@ -227,7 +238,7 @@ impl Waiter {
                 return Ok(end);
             }
         }
-        (self.listener, self.sync, self.read_time) = (None, None, self.get_read_time());
+        (self.listener, self.sync) = (None, None);
         self.origins.lock_origins().sync = None;
         context.clock.sleep_until(self.next_poll_at).await;
         self.next_poll_at = context.clock.monotonic_time() + context.get_epoch_duration(1);

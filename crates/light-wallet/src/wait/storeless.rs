@@ -270,9 +270,9 @@ impl<'a, F: FnMut()> StorelessListener<'a, F> {
 
     /// Runs the complete sync of a light wallet, which creates the database.
     async fn run_sync(&mut self) -> Result<()> {
-        let started_at = self.pool().context.clock.monotonic_time();
-        (WaitOrigins::default().run_sync(&self.wallet.synchronizer)).await?;
-        self.read_time = started_at;
+        let origins = WaitOrigins::default();
+        origins.run_sync(&self.wallet.synchronizer).await?;
+        self.read_time = self.read_time.max(origins.get_read_time());
         let balance = (self.pool().context).read_store(|store| store.compute_balance());
         self.record_value(balance.await?.private.0);
         (self.has_synced, self.has_tail_gap) = (true, false);

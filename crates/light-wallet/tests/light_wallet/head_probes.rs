@@ -211,3 +211,22 @@ async fn wait_shows_a_customer_of_three_concurrent_invoices() {
     assert_eq!(amounts[..2], [7, 7]);
     assert_eq!(amounts[2], 7, "the third wait has missed its payment");
 }
+
+/// Rule HEAD-9. On 7 of 8 days, such an invoice has another series than one without a chosen expiry.
+#[tokio::test(start_paused = true)]
+async fn each_copy_gives_a_short_invoice_an_unpaid_key() {
+    let world = World::start().await;
+    let original = world.create_wallet().await;
+    for _ in 0..2 {
+        world.skip_to_midnight(1, 3_600);
+        world.wait_for_epochs(2).await;
+        original.sync().await.unwrap();
+        for copy_index in 0..3 {
+            let copy = original.copy_database();
+            copy.check_not_moved().await.unwrap();
+            let sale = copy.issue_entry(Invoice, Some(600 * EPOCH)).await.unwrap();
+            let amount = pay_and_watch(&copy, sale, REMOTE_SHARD).await;
+            assert_eq!(amount, 7, "copy_index={copy_index}");
+        }
+    }
+}

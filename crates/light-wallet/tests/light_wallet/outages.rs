@@ -302,6 +302,20 @@ async fn wait_that_ends_far_behind_does_not_call_its_invoice_open() {
     }
 }
 
+/// Rule LIGHT-8. The periodic sync ends a few epochs before the wait.
+#[tokio::test(start_paused = true)]
+async fn sync_without_a_fence_does_not_make_a_wait_current() {
+    let world = World::start().await;
+    let phone = world.create_wallet().await;
+    let (entry, _) = phone.issue_entry(Invoice, None).await.unwrap();
+    let height = world.home_height();
+    world.set_all_faults(Some(Fault::Stale { height }));
+    let watch = phone.watch_request(entry.id.parse().unwrap(), 38 * EPOCH, |_| {});
+    let result = watch.await.map(|entry| entry.outcome);
+    assert_ne!(count_calls(&world, ["GetManifest"]), [0]);
+    assert_eq!(result.map_err(|error| error.code()), Err("stale"));
+}
+
 /// Rules LIGHT-8 and LIGHT-9.
 #[tokio::test(start_paused = true)]
 async fn wait_without_its_tail_tables_does_not_call_its_invoice_open() {
