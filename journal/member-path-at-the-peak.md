@@ -121,3 +121,29 @@ were herds of thousands of wallets, which one machine cannot hold.
 3. Are transfers late during rolling restarts that are 15 s apart, as in the run of 0.4.0?
 
 Half the shards and half the operators' machines carry the same load for each machine as the third run at 5,000/s.
+
+## The fourth run: only the power loss still fails
+
+The build was a3f4cc4f. 370 nodes of 32 shards ran on 40 hosts of 6 cores, beside 16 generators. Each operator had 4 serving and 2 sync machines of 8 cores, and
+4 ingest machines of 4. The cluster had 688 cores for 19 minutes, and cost 220 core-hours. **Its processors lacked AVX-512 and GFNI,** so we halved the load to 10,000
+transfers/s, at which node hosts were 80% busy. The member rates are therefore lower than the questions ask, and no figure compares directly with the third run.
+
+| Load | Result |
+|---|---|
+| 1,200/s, the root down for 45 s and a zone for 30 s | No sync of 5,556 failed. Same-shard payments showed `paid` at a p99 of at most 1.9 s in every 5 s. 451 waits ended while the stopped zone kept their shard from minting the payment |
+| 1,200/s, 1% packet loss, then four sites' nodes restarted 15 s apart | Nothing failed or was refused, and the slowest transfer took 2.2 s |
+| The same run, then a power loss of all nodes and operators for 16 s | **10,034 waits failed as `stale`, and 1,289 syncs failed.** The operators needed 50 s after their start, and the chains 14 s |
+| 2,000/s, a site and its operator cut off for 60 s | No payment, wait or sync failed. A sync's p99 was 3.9 s in the outage. 5 of 1.8 million transfers took up to 3.2 s |
+
+1. **No wait started a sync after the power loss, and none said `open`.** But every ingest process returned with chain states that were 150 s old, because only its
+   blocks had been synced. The earlier runs had hidden that behind the herd of syncs.
+2. **Wallets trusted the root for 5 s in the middle of its catch-up.** 1,086 cross-shard member payments of that window were refunded, and lost their fee.
+3. **The late transfers of the third run's rolling restarts did not return.** That schedule had left about 10 s between two sites, and we did not repeat it.
+4. In the last 30 s of the last load, the p99 of `paid` rose from 1.2 to 2.9 s. The disk of the one ingest machine that we checked was then 98% full. The cause is not established.
+
+## Questions for the fifth run
+
+Ingest now syncs its states every 2 epochs, and wallets wait for the root's backlog. The same cluster and loads answer these:
+
+1. Are the operators back as soon as the chains after a power loss, and does any wait fail after that?
+2. Is any payment refunded that a wallet sends after the root's restart?
