@@ -9,6 +9,7 @@ use std::collections::{BTreeMap, VecDeque};
 use shardnote_protocol::{
     block::{Block, Body},
     chain::ChainId,
+    genesis::Timing,
     recovery::RecoveryEntry,
 };
 
@@ -51,8 +52,8 @@ impl CutFinder {
     }
 
     /// Advances the restore points as far as possible, and returns them.
-    pub fn advance_cut(&mut self, epoch_ms: u64) -> BTreeMap<ChainId, Point> {
-        let max_delay_ms = MAX_SEAL_DELAY_EPOCH_COUNT * epoch_ms;
+    pub fn advance_cut(&mut self, timing: &Timing) -> BTreeMap<ChainId, Point> {
+        let max_delay_ms = MAX_SEAL_DELAY_EPOCH_COUNT * timing.epoch_ms;
         let get_root = |cut: &Cut| &self.0[&ChainId::Root][cut[&ChainId::Root]].point;
         let tips = Cut::from_iter((self.0.iter()).map(|(&chain, list)| (chain, list.len() - 1)));
         let newest_root = get_root(&tips);
@@ -60,7 +61,7 @@ impl CutFinder {
         let observed_ms = self.find_observed_time_ms(&tips, &consistent);
         let decided = self.lower_cut(consistent.clone(), |cut, chain, batch| {
             let is_overdue = batch.height > newest_root.get_cited_height(chain)
-                && observed_ms.saturating_sub(batch.timestamp_ms) > max_delay_ms;
+                && observed_ms.saturating_sub(batch.timestamp_ms) > timing.refund_timeout_ms;
             batch.height > get_root(cut).get_cited_height(chain) && !is_overdue
         });
         // Blocks without a certificate of their own can rule out every recent cut of decided batches.

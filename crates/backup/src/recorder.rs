@@ -416,7 +416,7 @@ impl Recorder {
     fn write_increment(&mut self, is_required: bool) -> Result<(), BackupError> {
         let genesis = self.committees.genesis().clone();
         let (mut chains, mut frames, mut has_advanced) = (BTreeMap::new(), BTreeMap::new(), false);
-        for (chain, point) in self.cut_finder.advance_cut(genesis.timing.epoch_ms) {
+        for (chain, point) in self.cut_finder.advance_cut(&genesis.timing) {
             let recorded = self
                 .chains
                 .get_mut(&chain)

@@ -605,3 +605,46 @@ fn a_restore_point_has_no_batch_that_settles_after_an_outage() {
         "the restore point has a settled payment without its seal"
     );
 }
+
+/// Each epoch of the root's outage saves a payment, and every third one ends with an increment.
+#[test]
+fn a_restore_during_an_outage_loses_at_most_ten_seconds() {
+    let mut test = TestBackup::new();
+    let source = LiveSource::new(&test.ledger);
+    let mut recorder = test.open_recorder(vec![source.clone()]).unwrap();
+    let mut max_loss_ms = 0;
+    for epoch_index in 0..30 {
+        if epoch_index % 3 == 0 {
+            source.set_ledger(&test.ledger);
+            test.record_rounds(&mut recorder);
+        }
+        test.ledger.now_ms += test.ledger.network.genesis.timing.epoch_ms;
+        test.save_payment();
+        let point = &recorder.manifest().unwrap().chains[&SHARD].restore_point;
+        let first_lost = &test.ledger.chains[&SHARD].blocks[point.height as usize + 1];
+        max_loss_ms = max_loss_ms.max(test.ledger.now_ms - first_lost.header.context.timestamp_ms);
+    }
+    assert!(max_loss_ms <= 10_000, "max_loss_ms={max_loss_ms}");
+}
+
+/// No rule for the restored root can repeat the lost decision: the same increment precedes a seal that
+/// settles a batch and one that refunds it, both within the 3 s until the next increment.
+#[test]
+fn one_increment_precedes_both_a_settlement_and_a_refund() {
+    let mut test = TestBackup::new();
+    test.save_payment();
+    let batch_height = test.ledger.chains[&SHARD].state.header.height;
+    (0..2).for_each(|_| test.stall_root());
+    let point = &test.record_ledger().chains[&SHARD].restore_point;
+    assert_eq!(point.height, batch_height);
+    let outcomes = [0, 1500].map(|delay_ms| {
+        let mut ledger = test.ledger.clone();
+        ledger.now_ms += delay_ms;
+        ledger.advance_epoch(&[]);
+        let seal = ledger.chains[&ChainId::Root].blocks.last().unwrap();
+        assert!(seal.header.context.timestamp_ms < test.ledger.now_ms + 3000);
+        let decision = &seal.body.root_contents().unwrap().decisions[0];
+        decision.accept_mask.accepts(ShardId(1))
+    });
+    assert_eq!(outcomes, [true, false]);
+}
