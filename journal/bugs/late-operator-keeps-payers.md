@@ -12,4 +12,7 @@ Fences took up to 0.75 cores from the same process. While most chains are late, 
 
 **Tests.** `a_serving_process_that_is_behind_the_other_operators_forwards_a_payment_and_refuses_to_follow_it`, and the last row of `busy_shards_share_250_batches_per_second_equally`.
 
+On real processes with 15 member payments/s and simulated proofs, one ingest process was paused for 20 s. No payment failed with either build, because new payers avoid an old checkpoint. Outside
+the pause's last 15 s, a payer's p99 was 3.05 s before and 1.95 s after, in one run each.
+
 **Cost.** At a lag of 2 to 3 epochs, a payer shows its address to a second operator although it would have succeeded.

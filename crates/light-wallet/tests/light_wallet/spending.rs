@@ -163,6 +163,25 @@ async fn payroll_needs_one_gateway_after_much_traffic() {
     assert_eq!(due_count.unwrap(), 1);
 }
 
+/// Known issue: except for a payroll, the scan through one gateway ends after 128 MiB.
+///
+/// Trigger: Fewer than 4 operators serve tables, and the ledger has grown by 128 MiB since the last sync.
+/// Effect: A light wallet's sweep and requests with a chosen id fail.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "GatewaysFailed")]
+async fn sweep_needs_one_gateway_after_much_traffic() {
+    let world = World::start().await;
+    let phone = world.create_funded_wallet(100).await;
+    world.wait_for_epochs(200).await;
+    world.set_all_faults(Some(Fault::Unreachable));
+    world.set_fault(0, Some(Fault::LargeReplies));
+    let options = PaymentOptions::default();
+    (phone
+        .quote_sweep(std::num::NonZeroUsize::MIN, &options)
+        .await)
+        .unwrap();
+}
+
 /// Each segment of the scan takes 4 epochs.
 #[tokio::test(start_paused = true)]
 async fn long_scan_of_a_payroll_ends_when_the_operators_return() {
