@@ -9,6 +9,10 @@ the shard's ledger time by the whole outage. By ANCHOR-3, that expires every ear
 **Fix.** Rule RELAY-2: while its zone relays nothing, a shard takes a seal from a gateway every 40 epochs. Its ledger time then never steps by more
 than about two thirds of `anchor_window`. No consensus rule changes. The earlier options all tried to soften the step, and none to avoid it.
 
+The first version compared a gateway's seal with the accepted record only by its view, and stored it as the zone's. A model that read it found that a
+surviving gateway could thus have a seal of an undone branch minted after a second restore, and could hide the real seals after a first one. Such a seal is
+now kept apart, and must name the accepted record (`a_shard_mints_no_seal_of_a_branch_that_a_restore_has_undone`).
+
 **Test.** `the_first_mint_after_a_long_outage_expires_no_transfer`. Its nodes had no gateway, and now have one that serves the root's newest block.
 
 **Cost.** While the root is down, each shard node asks every gateway for its status once in 40 epochs.

@@ -462,3 +462,25 @@ fn a_fence_vote_counts_only_for_the_branch_of_its_record() {
         Err(FenceError::InvalidSignature { signer_index: 0 })
     );
 }
+
+/// A cited certificate is compared with an accepted record only by its view (rule RESTART-4).
+///
+/// Trigger: Two restores have used the same first view, and a Byzantine node of a shard or its zone replays a seal of
+/// the undone branch.
+/// Effect: The shard can mint that seal, and with it the undone receipts.
+#[test]
+#[should_panic(expected = "the shard has minted a seal of the undone branch")]
+fn a_mint_of_a_branch_that_a_second_restore_has_undone_is_invalid() {
+    let [mut undone, mut current] = [1, 2].map(|nonce| {
+        let mut ledger = create_running_ledger();
+        ledger.restore_chains(nonce);
+        ledger
+    });
+    (0..3).for_each(|_| undone.advance_epoch(&[]));
+    let seal = get_last_block(&undone, ChainId::Root);
+    let result = cite_block(&mut current, ChainId::Shard(ShardId(0)), &seal);
+    assert!(
+        result.is_err(),
+        "the shard has minted a seal of the undone branch"
+    );
+}

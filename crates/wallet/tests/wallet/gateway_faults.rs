@@ -302,7 +302,7 @@ async fn fence_of_a_second_restore_does_not_pass_on_the_undone_branch() {
     assert!(wallet.read_sync_state().await.unwrap().is_stale);
 
     let wallet = (harness.open_wallet("shop", &[&undone, &harness.gateway])).await;
-    let error = wallet.sync().await.err().expect("the sync has succeeded");
+    let error = wallet.sync().await.expect_err("the sync has succeeded");
     assert_eq!(error.code(), "history_conflict");
 }
 
