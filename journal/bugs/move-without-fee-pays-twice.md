@@ -24,3 +24,4 @@ share only the ledger, and the old wallet could write nothing there. Two remedie
 - **Cost:** such a move costs the successor three fees, or four if it is light. A thief can get one fee and one minor unit.
 - **No fix can exist** while neither wallet has a fee. Nothing is then written, so every other copy of both wallets has exactly the state that it
   would have without the command, and must pay as it would then. The command fails, and both of its directories refuse ids.
+  `other_copies_of_two_empty_wallets_pay_an_id_once_after_a_failed_move` is expected to fail.

@@ -14,7 +14,9 @@
 ## A running device
 
 `serve` now probes its head before each new sale, through the call that the command uses. A server's other invoices each cost a whole sync, so
-the probe adds no new kind of load. `light_server_issues_no_invoice_just_after_a_move` shows it. The web wallet issues the invoices of the peak,
+the probe adds no new kind of load. `light_server_issues_no_invoice_just_after_a_move` shows it. A tester of that fix found
+that every sale then took 11 to 17 s with 1 of 4 operators silent. After a failed probe, a server now skips the probes until a sync succeeds
+(`failed_probe_is_not_repeated_before_the_next_sync`), so only the first sales of an outage wait. The web wallet issues the invoices of the peak,
 and stays open. These options for it were compared by reasoning:
 
 | Option | Verdict |

@@ -22,6 +22,7 @@ use crate::{
     orders::{Receipts, list_id_receipts},
     payment::Payment,
     receipt::ReceiptNumber,
+    spend::Payer,
     status::{Outcome, RequestStatus},
     store::{Finality, Lifetime, Store},
 };
@@ -187,13 +188,26 @@ async fn sync_before_request(
     Ok(true)
 }
 
-/// Rule MOVE-3: stores another copy's move, if a gateway answers.
-pub(crate) async fn look_for_move(context: &Context, backend: &dyn Backend) -> Result<()> {
+/// Rule MOVE-3: stores another copy's move, and tells whether the gateways have answered.
+pub(crate) async fn look_for_move(context: &Context, backend: &dyn Backend) -> Result<bool> {
     let update = backend.look_for_move();
     match (context.await_with_deadline(context.clock.monotonic_time(), update)).await {
         Err(error) if !error.is_gateway_failure() => Err(error),
-        _ => Ok(()),
+        result => Ok(result.is_ok()),
     }
+}
+
+/// Rule HEAD-9. A probe needs the operators of a sync, and fails only after their timeouts. So after a
+/// failure, no sale waits for another one until a sync has succeeded.
+pub(crate) async fn probe_before_sale(payer: &Payer) -> Result<()> {
+    let (context, failure_height) = (&payer.context, &payer.probe_failure_height);
+    let synced_block = context.read_store(|store| store.read_synced_block());
+    let height = Some(synced_block.await?.height);
+    let has_failed = *failure_height.lock().expect("no holder panics") == height;
+    if !has_failed && !look_for_move(context, &*payer.backend).await? {
+        *failure_height.lock().expect("no holder panics") = height;
+    }
+    Ok(())
 }
 
 /// Stores the request of `terms` at the time of the newest block, unless its id has one.

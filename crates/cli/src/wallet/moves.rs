@@ -17,7 +17,7 @@ use super::{
     secrets,
 };
 
-const NOT_MOVED_MESSAGE: &str = "this move has not taken effect, because no money covers the fee of the transaction that tells all copies; pay either wallet at least five fees, and repeat this command. Until then, the new directory pays no id and no invoice";
+const NOT_MOVED_MESSAGE: &str = "this move has not taken effect, because no money covers the fee of the transaction that tells all copies; pay five fees to the new wallet if it has no money, and otherwise to the old one, and repeat this command. Until then, or until `move --close-incomplete` there, the new directory pays no id and no invoice";
 
 #[derive(Args)]
 #[command(group = ArgGroup::new("destination").required(true).multiple(true))]

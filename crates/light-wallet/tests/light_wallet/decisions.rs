@@ -6,7 +6,7 @@ use shardnote_protocol::{
     keys::WalletKind,
     request::RequestKind::{Invoice, Standing},
 };
-use shardnote_wallet_core::SaleSelector;
+use shardnote_wallet_core::{RequestTerms, SaleSelector, generate_payment_id};
 
 use crate::{
     gateway::Fault,
@@ -140,4 +140,31 @@ async fn new_sale_sees_a_customer_who_has_paid_another_device() {
     };
     let watch = tablet.watch_request(entry.id.parse().unwrap(), 10 * EPOCH, |_| {});
     assert_eq!(tokio::join!(watch, pay_invoice).0.unwrap().received.0, 7);
+}
+
+/// Two of the five operators are down, so no probe can succeed.
+#[tokio::test(start_paused = true)]
+async fn failed_probe_is_not_repeated_before_the_next_sync() {
+    let world = World::start().await;
+    let old = world.create_funded_wallet(100).await;
+    let server = old.copy_database();
+    let create_terms = || RequestTerms {
+        id: generate_payment_id(),
+        ..build_terms(12)
+    };
+    (0..2).for_each(|index| world.set_fault(index, Some(Fault::Unreachable)));
+    server.create_probed_sale(create_terms()).await.unwrap();
+    server.create_new_sale(create_terms()).await.unwrap();
+    world.take_calls();
+    server.create_new_sale(create_terms()).await.unwrap();
+    let call_count = world.take_calls().len();
+    server.create_probed_sale(create_terms()).await.unwrap();
+    assert_eq!(world.take_calls().len(), call_count);
+
+    world.set_all_faults(None);
+    world.wait_for_epochs(2).await;
+    server.sync().await.unwrap();
+    crate::moves::move_to_new_wallet(&old, WalletKind::Light).await;
+    let refusal = server.create_probed_sale(create_terms()).await;
+    assert_eq!(refusal.unwrap_err().code(), "wallet_moved");
 }

@@ -690,9 +690,47 @@ async fn device_that_an_earlier_release_has_synced_refuses_an_id_in_transit() {
     assert_ne!(result, "settled", "the device has paid the id again");
 }
 
-/// The copy has built its payment from a view before the move, as behind a gateway that lags.
+/// The copy has built its payment from a view before the move, as behind a gateway that lags. The second
+/// old wallet forwards a note that is worth only the fee of the record.
 #[tokio::test(start_paused = true)]
 async fn outdated_copy_of_a_scan_successor_pays_no_inherited_id() {
+    for (old_balance, has_second_note) in [(100, true), (20 + 3 * FEE, false)] {
+        let (world, options) = (World::start().await, PaymentOptions::default());
+        let old = (world.create_funded_wallet_of(WalletKind::Scan, old_balance)).await;
+        let new = world.create_funded_wallet_of(WalletKind::Scan, 50).await;
+        assert_eq!(
+            old.pay_member("rent", HOME_SHARD, 20).await,
+            PaymentStatus::Settled
+        );
+        // The record of the ids spends the smallest note, and so leaves that of the payment.
+        if has_second_note {
+            let income = new.read_default_request().await.unwrap().plan_output(10);
+            world.save_transactions([world.build_transaction(HOME_SHARD, vec![income])]);
+        }
+        let copy = new.copy_database();
+        copy.sync().await.unwrap();
+        let rent = copy.build_payment("rent", HOME_SHARD, 20);
+        let proven = copy.prove_transaction(&rent, &options).await.unwrap();
+        start_move(&old, &new).await;
+        assert!(continue_move(&old, &new).await.has_moved);
+        (copy.submit_transaction(proven.unwrap(), &options).await).unwrap();
+        world.wait_for_epochs(3).await;
+        copy.sync().await.unwrap();
+        assert_eq!(
+            copy.read_status("rent").await,
+            PaymentStatus::Failed,
+            "{old_balance}"
+        );
+        assert_eq!(
+            copy.pay(&rent, &options).await.unwrap_err().code(),
+            "inherited_id"
+        );
+    }
+}
+
+/// The proof reserves its note in the successor's own directory, as an open prompt does.
+#[tokio::test(start_paused = true)]
+async fn prompt_of_a_scan_successor_pays_no_id_that_it_has_inherited_meanwhile() {
     let (world, options) = (World::start().await, PaymentOptions::default());
     let old = world.create_funded_wallet_of(WalletKind::Scan, 100).await;
     let new = world.create_funded_wallet_of(WalletKind::Scan, 50).await;
@@ -700,21 +738,33 @@ async fn outdated_copy_of_a_scan_successor_pays_no_inherited_id() {
         old.pay_member("rent", HOME_SHARD, 20).await,
         PaymentStatus::Settled
     );
-    // Whichever note the record of the ids spends, it leaves that of the payment.
-    let income = new.read_default_request().await.unwrap().plan_output(10);
-    world.save_transactions([world.build_transaction(HOME_SHARD, vec![income])]);
-    let copy = new.copy_database();
-    copy.sync().await.unwrap();
-    let rent = copy.build_payment("rent", HOME_SHARD, 20);
-    let proven = copy.prove_transaction(&rent, &options).await.unwrap();
+    let (prompt, rent) = (new.open_again(), new.build_payment("rent", HOME_SHARD, 20));
+    let proven = prompt.prove_transaction(&rent, &options).await.unwrap();
     start_move(&old, &new).await;
     assert!(continue_move(&old, &new).await.has_moved);
-    (copy.submit_transaction(proven.unwrap(), &options).await).unwrap();
-    world.wait_for_epochs(3).await;
-    copy.sync().await.unwrap();
-    assert_eq!(copy.read_status("rent").await, PaymentStatus::Failed);
+    let submission = prompt.submit_transaction(proven.unwrap(), &options).await;
+    assert!(matches!(submission, Err(WalletError::ReservationLost)));
     assert_eq!(
-        copy.pay(&rent, &options).await.unwrap_err().code(),
+        prompt.pay(&rent, &options).await.unwrap_err().code(),
         "inherited_id"
     );
+}
+
+/// Neither wallet can write to the ledger, so their other copies see the same as without the command.
+///
+/// Trigger: A `move` fails because neither wallet has a fee, and both later get money and pay from other directories.
+/// Effect: Those copies are independent wallets, so each pays the same id.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "both wallets have paid the id")]
+async fn other_copies_of_two_empty_wallets_pay_an_id_once_after_a_failed_move() {
+    let world = World::start().await;
+    let (old, new) = (world.create_wallet().await, world.create_wallet().await);
+    start_move(&old, &new).await;
+    assert!(!continue_move(&old, &new).await.has_moved);
+    let (member, mut results) = (world.create_payee(HOME_SHARD), Vec::new());
+    for wallet in [&old, &new] {
+        (world.pay_request(&wallet.issue_request(RequestKind::Standing).await, 100)).await;
+        results.push(try_payment(&restore_device(wallet).await, "rent", &member).await);
+    }
+    assert_ne!(results, ["settled"; 2], "both wallets have paid the id");
 }

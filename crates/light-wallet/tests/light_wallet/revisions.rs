@@ -201,4 +201,7 @@ async fn refunded_wage_needs_an_approval_after_its_employee_has_changed_the_addr
     for device in [&employer, &copy] {
         assert_eq!(check_january(device).await, Err("review_required"));
     }
+    let unnamed = plan_wages(&employer, "2027-01", &[("", &former)], 5).await;
+    let refusal = PayrollControl::default().check_unattended_run(&unnamed, None);
+    assert_eq!(refusal.unwrap_err().code(), "review_required");
 }

@@ -1,8 +1,8 @@
 //! The transactions of a move.
 
-use std::{num::NonZeroUsize, sync::Arc};
+use std::{collections::BTreeSet, sync::Arc};
 
-use shardnote_protocol::{builder::PlannedOutput, text::Memo};
+use shardnote_protocol::{builder::PlannedOutput, note::Nullifier, text::Memo};
 
 use super::report::is_paid_to;
 use crate::{
@@ -12,11 +12,11 @@ use crate::{
     payment::Balance,
     plan::{
         DueRequest, Job, Operation, PaymentIdOrigin, PaymentRequest, Step, check_lag,
-        generate_payment_id,
+        generate_payment_id, selection::SWEEP_INPUT_COUNT,
     },
     spend::{
-        ConflictCounter, Payer, PaymentOptions, Sweeper, Transfer, TransferAmount, WaitTarget,
-        finish_pending_transactions, wait_for_payment, wait_until_saved,
+        ConflictCounter, Payer, PaymentOptions, Transfer, TransferAmount, WaitTarget,
+        finish_pending_transactions, run_sweeps, wait_for_payment, wait_until_saved,
     },
     status::PaymentStatus,
     store::{MoveState, Predecessor, Store, Successor},
@@ -131,15 +131,35 @@ pub(super) async fn complete_inheritance(
 }
 
 /// Rule MOVE-5: a copy of a scan wallet pays without a fence, and no lock stands for an inherited id. So the
-/// successor merges its notes, and whatever a copy builds from a view before the move conflicts. The
-/// record of the ids spends the last note.
+/// successor sweeps each of its notes, and whatever was built from a view before the move conflicts. The
+/// record of the ids spends a sole note.
 async fn spend_earlier_notes(successor: &Payer, options: &PaymentOptions) -> Result<()> {
-    sync_past_fence(successor, options).await?;
-    let sweeper = Sweeper(successor);
-    if sweeper.count_notes().await? > 1 {
-        sweeper.sweep_notes(NonZeroUsize::MIN, options).await?;
+    let (fee, mut conflicts) = (
+        successor.context.genesis().fee.0,
+        ConflictCounter::default(),
+    );
+    let mut earlier_nullifiers: Option<BTreeSet<Nullifier>> = None;
+    loop {
+        sync_past_fence(successor, options).await?;
+        // A payment that is being proved or confirmed here is planned again, and so checked again.
+        let notes = successor.context.write_store(|store| {
+            store.revoke_unproven_reservations()?;
+            store.list_free_notes()
+        });
+        let mut notes = notes.await?;
+        let nullifiers = earlier_nullifiers
+            .get_or_insert_with(|| notes.iter().map(|&(nullifier, _)| nullifier).collect());
+        notes.retain(|(nullifier, _)| nullifiers.contains(nullifier));
+        let groups = Vec::from_iter(
+            (notes.chunks(SWEEP_INPUT_COUNT))
+                .filter(|group| group.iter().map(|(_, value)| value).sum::<u64>() > fee)
+                .map(|group| group.iter().map(|&(nullifier, _)| nullifier).collect()),
+        );
+        if groups.is_empty() || nullifiers.len() == 1 {
+            return Ok(());
+        }
+        conflicts.record_round(run_sweeps(successor, groups, options).await? > 0)?;
     }
-    Ok(())
 }
 
 /// Waits for the payments to `successor` that an interrupted call has left in transit, and tells whether

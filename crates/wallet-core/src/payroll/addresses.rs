@@ -146,7 +146,7 @@ fn select_key<'a>(wage: &'a EmployeeWage, previous: Option<&'a EmployeeWage>) ->
 /// Returns the height of the newest payroll whose file this directory has not read, and which was the
 /// first to pay an address that `wages` lack. That can be the new address of any employee whom it has
 /// not paid at the old one.
-pub(super) fn find_unread_height(
+fn find_unread_height(
     payrolls: &[EarlierPayroll],
     index: &WageIndex,
     wages: &[EmployeeWage],

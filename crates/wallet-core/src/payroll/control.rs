@@ -8,7 +8,7 @@ use super::{
     review::{LaterCause, PayrollReview},
 };
 use crate::{
-    error::{Result, ReviewCause, UncheckedCause, WalletError},
+    error::{Result, ReviewCause, WalletError},
     revision::PlanDigest,
 };
 
@@ -55,9 +55,7 @@ impl PayrollControl {
             };
             let cause = match cause {
                 LaterCause::ChangedAddress => ReviewCause::ChangedAddress,
-                LaterCause::UnreadFile => {
-                    ReviewCause::Unchecked(UncheckedCause::EarlierNamesUnknown)
-                }
+                LaterCause::Unchecked(cause) => ReviewCause::Unchecked(cause),
             };
             return Err(WalletError::ReviewRequired { line_number, cause });
         }

@@ -7,10 +7,7 @@ use shardnote_protocol::amount::Amount;
 use utoipa::ToSchema;
 
 use super::{
-    addresses::{
-        AddressCheck, PairedWages, UncheckedWages, check_addresses, find_unread_height,
-        list_unread_payrolls,
-    },
+    addresses::{AddressCheck, PairedWages, UncheckedWages, check_addresses, list_unread_payrolls},
     comparison::{
         ChangedAddress, EmployeeWage, Outlier, ReviewedWage, is_far_above, merge_wages,
         pair_employees,
@@ -60,7 +57,7 @@ pub struct PayrollReview {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum LaterCause {
     ChangedAddress,
-    UnreadFile,
+    Unchecked(UncheckedCause),
 }
 
 shardnote_protocol::impl_redacted_debug!(PayrollReview);
@@ -116,7 +113,12 @@ pub(super) fn review_payroll(
     let highest_amount = previous_wages.iter().map(|wage| wage.amount).max();
     let revision_height = (store.list_revisions(&file.id)?.last()).map(|&(_, height)| height);
     let confirmed_height = revision_height.or(store.read_run_height(&file.id)?);
-    let unread_height = find_unread_height(&payrolls, &index, &wages);
+    // An address that was first paid after the confirmation can be the new one of an unchecked wage.
+    let addresses: HashSet<_> = wages.iter().map(|wage| &wage.address).collect();
+    let has_later_address = (payrolls.iter().flat_map(|payroll| &payroll.wages)).any(|wage| {
+        Some(index.list_wages(&wage.address)[0].1.height) > confirmed_height
+            && !addresses.contains(&wage.address)
+    });
     let mut unchecked_lines = BTreeMap::<_, Vec<_>>::new();
     for ((wage, pair), check) in wages.iter().zip(&paired.previous_wages).zip(checks) {
         let mut previous_amount = pair.map(|pair| pair.amount);
@@ -124,10 +126,8 @@ pub(super) fn review_payroll(
             Some(AddressCheck::Changed(newest)) if Some(newest.height) > confirmed_height => {
                 Some(LaterCause::ChangedAddress)
             }
-            Some(AddressCheck::Unchecked(UncheckedCause::EarlierNamesUnknown))
-                if unread_height > confirmed_height =>
-            {
-                Some(LaterCause::UnreadFile)
+            Some(AddressCheck::Unchecked(cause)) if has_later_address => {
+                Some(LaterCause::Unchecked(cause))
             }
             _ => None,
         };

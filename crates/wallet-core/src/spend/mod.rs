@@ -23,6 +23,7 @@ pub(crate) use self::{
     confirm::{look_up_declined_payment, prove_until_confirmed, review_transfer},
     pay::{ActiveIds, add_payment_state, pay, read_single_state},
     recover::recover_notes,
+    sweep::run_sweeps,
     transfer::{prepare_transfer, quote_transfer, select_payment_id},
     wait::{has_conflict, wait_for_payment, wait_until_saved, wait_until_saved_since},
 };
@@ -56,6 +57,8 @@ pub(crate) struct Payer {
     /// `None` in a view-only wallet.
     pub spending_key: Option<SpendingKey>,
     pub active_ids: ActiveIds,
+    /// The synced height at which the probe before a sale has last failed.
+    pub probe_failure_height: std::sync::Mutex<Option<u64>>,
     /// Whether the network file lists enough operators for private queries.
     pub has_query_operators: bool,
 }

@@ -230,7 +230,7 @@ fn group_notes(
 }
 
 /// Merges each of `groups` whose notes are still free, and returns how many it has merged.
-pub(super) async fn run_sweeps(
+pub(crate) async fn run_sweeps(
     payer: &Payer,
     groups: Vec<Vec<Nullifier>>,
     options: &PaymentOptions,

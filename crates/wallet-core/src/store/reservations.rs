@@ -87,17 +87,23 @@ impl Store<'_> {
 
     /// Releases the reservations whose owners ended before they stored a transaction.
     pub fn release_abandoned_reservations(&self) -> Result<()> {
-        let unproven_ids = self.sql.query_rows(
-            "SELECT reservation_id FROM reservations WHERE transaction_id IS NULL",
-            &[],
-            |row| row.get(0),
-        )?;
-        for id in unproven_ids {
+        for id in self.list_unproven_reservations()? {
             if !self.is_lease_held(id)? {
                 self.fail_reservation(id)?;
             }
         }
         Ok(())
+    }
+
+    /// Releases every reservation without a stored transaction. Its owner gets [`WalletError::ReservationLost`].
+    pub(crate) fn revoke_unproven_reservations(&self) -> Result<()> {
+        (self.list_unproven_reservations()?.into_iter())
+            .try_for_each(|id| self.fail_reservation(id))
+    }
+
+    fn list_unproven_reservations(&self) -> Result<Vec<i64>> {
+        let sql = "SELECT reservation_id FROM reservations WHERE transaction_id IS NULL";
+        self.sql.query_rows(sql, &[], |row| row.get(0))
     }
 
     /// Needs a write transaction, because two checks at once would see each other's lease.
