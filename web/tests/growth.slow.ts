@@ -3,6 +3,8 @@ import { join } from "node:path";
 import { test } from "./fixtures";
 
 test.use({ devnetOptions: { upArguments: ["--shards", "1"] } });
+// The guard stops only the processes that the devnet had at its start.
+test.afterEach(({ devnet }) => devnet.runCommand("devnet down --dir net"));
 
 test("wallets pay across a growth that the hosted network file lacks", async ({ devnet, openPhone }) => {
   const [member, vendor, newPhone] = await Promise.all([openPhone(), openPhone(), openPhone()]);
