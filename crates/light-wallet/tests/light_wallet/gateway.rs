@@ -89,6 +89,8 @@ pub enum Fault {
     DelayFirstAnswer,
     /// Its streams of records have no answers from tail tables.
     WithholdTailAnswers,
+    /// It gets no fence, and its streams of records have no update, as while the shard is down.
+    NoFencesOrUpdates,
     /// It refuses streams of records, as until its first seal after a restart.
     NoSeal,
     /// It no longer has the record tables, as after a restart.
@@ -191,7 +193,9 @@ impl MemoryGateway {
                         let detail = "the stream was reset".into();
                         return Some(Err(ApiError::Unreachable { detail }));
                     }
-                    (Some(Fault::Stale { .. } | Fault::Frozen), _) => RecordReply::Heartbeat,
+                    (Some(Fault::Stale { .. } | Fault::Frozen | Fault::NoFencesOrUpdates), _) => {
+                        RecordReply::Heartbeat
+                    }
                     (Some(Fault::ExpiredTables), _) => RecordReply::Expired,
                     (Some(Fault::DelayFirstAnswer), Ok(RecordReply::Update(mut update))) => {
                         let time_ms = update.proof.header.active_time_ms().unwrap();
@@ -267,9 +271,11 @@ impl MemoryGateway {
             Some(Fault::NoSeal) if method.ends_with("/StreamRecords") => Err(ApiError::NotFound {
                 detail: "the gateway has no recent seal".into(),
             }),
-            Some(Fault::NoFences) if method.ends_with("/GetFence") => Err(ApiError::NotFound {
-                detail: "no quorum".into(),
-            }),
+            Some(Fault::NoFences | Fault::NoFencesOrUpdates) if method.ends_with("/GetFence") => {
+                Err(ApiError::NotFound {
+                    detail: "no quorum".into(),
+                })
+            }
             Some(Fault::Silent) => std::future::pending().await,
             Some(Fault::SilentPeers)
                 if [

@@ -308,11 +308,12 @@ async fn sync_without_a_fence_does_not_make_a_wait_current() {
     let world = World::start().await;
     let phone = world.create_wallet().await;
     let (entry, _) = phone.issue_entry(Invoice, None).await.unwrap();
-    let height = world.home_height();
-    world.set_all_faults(Some(Fault::Stale { height }));
+    let first_height = world.home_height();
+    world.set_all_faults(Some(Fault::NoFencesOrUpdates));
     let watch = phone.watch_request(entry.id.parse().unwrap(), 38 * EPOCH, |_| {});
     let result = watch.await.map(|entry| entry.outcome);
-    assert_ne!(count_calls(&world, ["GetManifest"]), [0]);
+    let synced_block = phone.context.read_store(|store| store.read_synced_block());
+    assert!(synced_block.await.unwrap().height > first_height);
     assert_eq!(result.map_err(|error| error.code()), Err("stale"));
 }
 
