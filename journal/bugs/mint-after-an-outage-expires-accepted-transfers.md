@@ -18,7 +18,7 @@ now kept apart, and must name the accepted record (`a_shard_mints_no_seal_of_a_b
 **Cost.** While the root is down, each shard node asks every gateway for its status once in 40 epochs.
 
 **What remains.** A step still expires the anchors that are older than the rest of the window, which is at least 38 epochs. If no gateway has had a
-new seal either, the step is as long as before. A wallet proves a private payment again when that happens, and reports a clear transfer as `failed`.
+new seal either, the step is as long as before (`the_first_mint_after_a_long_outage_without_gateways_expires_no_transfer`).
 
 | Rejected | Finding |
 |---|---|

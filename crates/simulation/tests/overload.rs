@@ -601,9 +601,8 @@ fn the_backlog_of_the_root_refuses_no_anchor_from_just_after_its_return() {
     assert_catch_up_refuses_no_same_shard_transfer(ChainId::Root, 40);
 }
 
-/// Rule RELAY-2. The zone is away for 16 s, and one mint of all that time would expire every anchor.
-#[test]
-fn the_first_mint_after_a_long_outage_expires_no_transfer() {
+/// The zone is away for 16 s, and one mint of all that time would expire every anchor.
+fn assert_long_outage_expires_no_transfer(has_gateway: bool) {
     let conditions = Conditions {
         shard_count: 1,
         zone_count: 1,
@@ -611,12 +610,29 @@ fn the_first_mint_after_a_long_outage_expires_no_transfer() {
         cut_off_ticks: 0..320,
         anchor_depth: Some(16),
         anchor_window_ms: Some(10_000),
-        has_gateway: true,
+        has_gateway,
         ..Conditions::default()
     };
-    run_traffic_under(conditions, &list_chains(1), 400, |_| {
+    let records = run_traffic_under(conditions, &list_chains(1), 400, |_| {
         vec![(SHARD, Shape::Pay, 1)]
     });
+    assert_eq!(count_refused_and_late(&records, 320).0, 0);
+}
+
+/// Rule RELAY-2.
+#[test]
+fn the_first_mint_after_a_long_outage_expires_no_transfer() {
+    assert_long_outage_expires_no_transfer(true);
+}
+
+/// Known issue: the first mint moves the shard's ledger time by the whole outage (rule ANCHOR-3).
+///
+/// Trigger: A zone returns after more than `anchor_window`, in which its shards have reached no gateway with a new seal.
+/// Effect: The transfers that are being proved or saved on those shards at that moment expire, and must be paid again.
+#[test]
+#[should_panic(expected = "a transaction has expired after the outage")]
+fn the_first_mint_after_a_long_outage_without_gateways_expires_no_transfer() {
+    assert_long_outage_expires_no_transfer(false);
 }
 
 /// The zone is away for 19 s. From 3 s after its return, an idle shard gets transfers.

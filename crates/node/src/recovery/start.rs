@@ -14,12 +14,14 @@ use crate::{
     consensus::ViewCertificate,
     log::StartBound,
     membership::PeerId,
-    runtime::{Runtime, run_blocking},
+    runtime::{Runtime, get_time_ms, run_blocking},
 };
 use commonware_macros::select;
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use shardnote_api::{ApiError, GatewayClient};
-use shardnote_protocol::{certificate::HeaderProof, chain::ChainId, genesis::QUORUM_SIZE};
+use shardnote_protocol::{
+    certificate::HeaderProof, chain::ChainId, genesis::QUORUM_SIZE, header::Header,
+};
 use std::{
     collections::{BTreeMap, BTreeSet},
     convert::Infallible,
@@ -219,18 +221,34 @@ impl<E: Runtime> Recovery<E> {
         Ok(certificate.view() <= findings.certified_view.max(self.get_certified_view()))
     }
 
-    /// Returns whether `proof` is valid.
+    /// Rule RESTART-4: tells whether a restore has replaced the branch of `header` with the local one. The node
+    /// has rightly forgotten its votes there, although their views can be higher.
+    fn is_undone(&self, header: &Header) -> bool {
+        let head = &self.replica.chain.head().state.header;
+        let is_rival = (head.last_record().zip(header.last_record()))
+            .is_some_and(|(own, other)| own != other && own.first_view() == other.first_view());
+        is_rival || head.replaces_branch(header, false, get_time_ms(&self.context))
+    }
+
+    /// Returns whether `proof` is valid, and not on an undone branch.
     fn record_final_block(
         &self,
         findings: &mut Findings,
         proof: &HeaderProof,
     ) -> Result<bool, NodeError> {
         let chain = self.replica.membership.local_peer.chain;
+        let header = proof.descendants.last().unwrap_or(&proof.header);
+        if self.is_undone(header) {
+            tracing::debug!(
+                header.height,
+                "START-1: another source's block is on an undone branch"
+            );
+            return Ok(false);
+        }
         if let Err(error) = proof.verify_tip(&self.replica.committees, chain) {
             tracing::debug!(%error, "START-1: another source's block is not certified");
             return Ok(false);
         }
-        let header = proof.descendants.last().unwrap_or(&proof.header);
         self.replica.peers.raise_tip(header);
         let certificate = ViewCertificate::from_block(&proof.certificate, header.compute_digest());
         self.record_certificate(findings, &certificate)

@@ -6,6 +6,8 @@ mod delivery;
 mod fences;
 mod health;
 mod mempool;
+#[path = "../cluster/mock_gateway.rs"]
+mod mock_gateway;
 mod network;
 mod recovery;
 mod restart;

@@ -1,11 +1,13 @@
 //! Rules RESTART-1 and RESTART-2: the way back after 4 or more nodes have lost their votes.
 
+use crate::mock_gateway::MockGateway;
 use crate::network::{
     ALL_CHAINS, Network, PRIMARY, SHARD, ZONE, create_test_network, run_custom_network,
     run_standard_network,
 };
 use commonware_p2p::simulated::Link;
 use futures::StreamExt;
+use shardnote_api::GatewayClient;
 use shardnote_api::recovery::{Proposal, RecoveryRequest, RecoveryResponse, encode_authorization};
 use shardnote_history::{History, MemoryFiles};
 use shardnote_node::{
@@ -1424,4 +1426,52 @@ fn a_zone_cites_no_abandoned_block_of_a_shard_that_was_silent_during_its_recover
 #[test]
 fn the_root_cites_no_abandoned_block_after_it_has_lost_the_acceptance() {
     assert_acceptance_survives_a_loss(ZONE, &[ChainId::Root]);
+}
+
+/// Rule RESTART-4. The gateway's tip has another record with the same first view, a higher view, and 7 seats' votes.
+#[test]
+fn a_gateway_with_an_undone_branch_makes_no_restarted_node_lose_its_log() {
+    run_standard_network(&ALL_CHAINS, async |network| {
+        network.lose_all_logs(SHARD).await;
+        network.sleep(3000).await;
+        let operators = Operators::new(network);
+        (operators.recover_chain(network, SHARD, &UnknownCause::ALL)).await;
+        let has_resumed = |network: &Network| {
+            list_peers(SHARD)
+                .all(|peer| network.cluster.nodes[&peer].chain.phase() == Phase::Voting)
+                && network.get_header(SHARD).context.view > FIRST_VIEW_STEP + 10
+        };
+        network.wait_until(30_000, has_resumed).await;
+
+        let peer = PeerId {
+            chain: SHARD,
+            index: 0,
+        };
+        let mut gateway = MockGateway::copy_chain(&network.cluster.nodes[&peer].chain);
+        let segments = &mut Arc::get_mut(&mut gateway).unwrap().segments;
+        let mut block = segments.last().unwrap().blocks[0].clone();
+        let header = &mut block.header;
+        (header.height, header.context.view) = (header.height + 100, header.context.view + 100);
+        let fields = &mut header.extension.as_mut().unwrap().recovery;
+        fields.last_record.as_mut().unwrap().digest.0[0] ^= 1;
+        let height = header.height as usize;
+        segments.resize(height, network.cluster.network.certify_blocks(vec![block]));
+        gateway.is_running.store(true, Ordering::Relaxed);
+
+        let height = network.get_header(SHARD).height;
+        network.stop_seats(SHARD, 0..10).await;
+        for peer in list_peers(SHARD) {
+            let client = GatewayClient::from_transport(
+                gateway.clone(),
+                network.cluster.network.genesis.id(),
+            );
+            let add_gateway = |inputs: &mut NodeInputs| inputs.gateways = vec![client];
+            network.cluster.start_modified_node(peer, add_gateway).await;
+        }
+        network.sleep(15_000).await;
+        assert!(
+            network.get_header(SHARD).height > height + 3,
+            "the shard has halted"
+        );
+    });
 }
