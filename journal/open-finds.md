@@ -5,47 +5,38 @@ Models that tested or fixed the product found these.
 | Find | Shown |
 |---|---|
 | A node's memory grows by about 0.5 MiB with each restart within its process | Twice, with a preloaded library |
-| Repeating a light request takes over 25 s with 1 of 4 gateways paused | Once |
 | A wiped node whose file lacks changes of all 9 other seats finds no peer. The current file ends that | On real processes |
-| Cancelling a payment that is pending in this directory and has reached no node blocks its notes for up to 120 epochs. `cancel` on another copy ends that | On real processes |
-| `"new_sale": true` gets 503 from a scan wallet's `serve` that has lost all gateways | On real processes |
-| A light wallet's `serve` syncs for a chosen id and for some lookups, which shows their times to its gateway | By reading |
-| A node buffers at most 8 MiB for a client that is no gateway, so `recovery` cannot send it a larger notarized branch | By reading |
-| Read fences of 64 busy shards delay the feed by up to 0.7 s if ingest has no spare core | Once, with mock nodes |
-| No test replaces `copy_that_an_earlier_release_has_synced_pays_a_refunded_invoice`, or covers a recovery with full disks or an outdated network file | By reading |
-| An invoice with `--expires-in` that is issued while its shard's clock is behind becomes `unpaid` later by that error | On real processes |
-| `replay_asks_each_slow_source_once` accepts 2 senders instead of 3. The third is not asked even with equal or newer statuses, for an unknown cause | In simulated time |
+| No test replaces `copy_that_an_earlier_release_has_synced_pays_a_refunded_invoice`, or covers a recovery with a full disk of the vote log | By reading |
 | With 3 nodes down and a slow seat in the root, a simulated transfer took 4.8 s, before timeouts were changed for slow seats | Once, in simulated time |
 | At 105% of a chain's capacity, the controller's test checks the short queue from 55 s after the onset instead of 10 s, because nothing is refused before the queue reaches 2.2 s. Its predecessor held 1.4 s on a zone | In the model |
-| `…stops_pulling` expects at least 4 pulls before its batches instead of 5, because a silent provider is now also replaced without a pull. It still allows none afterwards | By its author |
-| A moved shop has no fee for `till retire`, and `move` does not list the tills in service | On real processes |
-| A payroll that is refused with `inherited_id` renames its valid result file to `.result.previous.csv`, like any refused run | On real processes |
 | A lying entry gateway can lengthen the verification of a paid wallet's update beyond a tick with extra `descendants`. No test covers the time at which a failed stream closes | By a second reader |
-| `wallet create` blames the gateways for a pending shard | On real processes |
 | With `--base-port`, the web wallet's port is outside the devnet's range | By its author |
 | With 3 seats of a shard down and a fourth slowed 8 s before, 30 transfers were refused | Once, on a saturated machine |
 | `catch-up` now restarts its gateways after damaging their table files, because new pages stay in the cache. `evicts_conflicts_overdrafts_and_expired_transactions` uses an affordable debit after the gap, because lazy verification can refuse the unaffordable one at once. A reader who wrote neither product change made both edits | In the test suite |
-| `claims reclaim --all` counts earlier reclaims in its result, and `move` does not mention open codes | On real processes |
-| `reserve sign` exits with 0 whether or not its order was saved, and a stopped officer's old approval wastes one attempt of 240 s | On real processes |
-| `reserve redeem` with the id of a later tranche blocks that tranche's shield | On real processes |
-| `refund --to` is a sale in the customer's books, and OpenAPI omits that `/confirm` also needs the scope `read` | On real processes |
-| The nodes of a benchmark network with TLS do not trust its gateways' authority | At full size |
-| `catch-up` no longer covers a running gateway that finds damage. `members_that_a_failed_peer_ended…` waits 500 ms instead of 1,000, and `streams_the_certified_record…` no longer pins the cause of an end | By a second reader |
-| A wallet or gateway whose network file has an abandoned key change refuses that seat's fence votes (`get_newest_seats`), so 3 further failures make it stale | By reading |
-| A shard's node was not ready for a minute after a restart just after the genesis | Once in 9 runs |
-| `GET /v1/sales?after=` orders by the payer's time, so a late sale from another shard can land behind a cursor | By reading |
-| A successor that pays a refunded wage with `send` and then continues the payroll gets no `wage_paid_separately` | By reading |
-| A claims file that is cut at exactly a page boundary exits with 0, and pays nothing | Once |
-| A wallet with `history_conflict` refuses `history`, which has the ids that recovery.md says to repeat. The guide omits an undone `cancel`, `till retire` and `move` | By reading |
-| A `serve` that starts after a restore sends its queued `invoice.paid` for undone sales until its first poll fails | By reading |
-| A light device with an outdated head and fewer than 4 operators stays `pending`, because its follower never falls back to a scan | By reading |
-| Two devices that `recover` one note at once both report its amount. Their histories are right | Once |
-| `backup --from` with an older backup does not repair a damaged newest manifest | Once |
-| Concurrent `collect-fees` runs report the same `collected_now` | Once |
-| `api.sqlite` grows by one row for each event and each decided approval, and its loss forgets the charges for exported claim links | By reading |
-| With separate gateway roles under a flood of syncs, a third of the calls fail as `PeerFailure`, against a fifth with all roles | On real processes |
-| The web wallet's export has one row for all forwarded money | By reading |
-| `no_batch_is_certified_until_7_nodes_have_synced_it` sends the outputs again also after a voter's restart, and allows 9 s instead of 4 s. Only the leader's restart should need that | By a second reader |
-| A one-row claims funding answers `review_required` only for a member's exact amount, which confirms a guess of a token without `read` | On real processes |
-| While a tip's increment is damaged, a slow source can delay the next increment by more than 1.5 s | By reading |
-| If the browser clears the web wallet's storage during a sync, the page can get an unhandled `AbortError`, probably from `transaction.done` in `records.ts` | Once, in a browser test |
+| A shard's node was not ready for a minute after a restart just after the genesis | Once in 9 runs, and in none of 40 simulated ones |
+| With separate gateway roles under a flood of syncs, a third to a half of the calls fail as `PeerFailure`, against a fifth with all roles | On real processes |
+| A stopped officer's old approval wastes one attempt of the treasurer, of 240 s | On real processes |
+| A light request takes 7 to 11 s with 1 of 4 gateways paused, and a light server's first `new_sale` took 17.6 s | On real processes |
+| A device that issued a standing request before its first payment keeps its own address. Both count for the id | On real processes |
+| A stale wallet answers `unknown_till` for a till of another copy, and its `send --dry-run` prices an id that is paid | Once each |
+| The upgrade forgets a rejected approval of `all`, and codes that 0.4.0 has redeemed stay sales in the books | Once each |
+| After a thief has taken the fee that a successor supplied, `move` advises to pay either wallet, but paying the new one cannot help | Once |
+| `status` had not reported an operator's paused ingest partition after 12 s | Once |
+| A restarted serving process does not rebuild the receipt leaves of its tail, so a wait could miss a payment in a partly minted tick | By reading |
+| A survivor with over 4,096 certified blocks beyond the restore point can leave the cut older than necessary | By reading |
+| `backup --from` cannot read another backup whose own newest manifest is unreadable | By reading |
+| A running serving process makes `recovery network` need `damaged`, and a paused gateway slows a restore by 100 s | Leads of a tester |
+| The soak allows 16 to 128 MiB of growth plus the change of the caches, which is looser than 3% for a process below 533 MiB. `catch-up` counts `peer_late` as its injected fault, which a healthy slow peer can cause | By a second reader |
+| `two_moved_nodes_connect…` waits 120 s instead of 5, `no_batch_is_certified…` does not limit its leader's restart, and `a_late_peer_is_named_at_once…` no longer shows that the other peers have answered | By second readers |
+
+## Finds that are no bugs
+
+| Find | Reason |
+|---|---|
+| `claims reclaim --all` counts earlier reclaims | The result is the total of the set, so a repetition after an error gives all of it |
+| Concurrent `collect-fees` runs report the same `collected_now` | It is what has arrived during the command, whoever sent it |
+| A refused payroll renames its result file | A script must not read an old result as that of the refused run. The file is kept |
+| `"new_sale": true` gets 503 without any gateway | That server could not see the invoice's payment either |
+| An invoice that is issued while its shard's clock is behind becomes `unpaid` later | It errs towards waiting, as REQ-2 requires |
+| A node buffers only 8 MiB for `recovery` | Its limit is 64 MiB, which `any_client_can_send_the_largest_recovery_request` shows |
+| `…stops_pulling` expects 4 pulls instead of 5 | The number only shows that pulls occur. The test now allows none in any batch |

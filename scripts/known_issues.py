@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
-"""Writes the table of docs/known-issues.md from the tests that require a failure.
+"""Writes the README's list of open bugs from the tests that require a failure.
 
-Such a test has `#[should_panic]`, and its doc comment ends with `Trigger: ...` and `Effect: ...`.
+Such a test has `#[should_panic]`, and its doc comment ends with `Trigger: ...`, `Effect: ...` and
+`Severity: ...`.
 """
 
 import argparse
@@ -12,29 +13,28 @@ from dataclasses import dataclass
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parent.parent
-PAGE_PATH = ROOT / "docs/known-issues.md"
-GENERATED_TABLE = re.compile(
+PAGE_PATH = ROOT / "README.md"
+GENERATED_LIST = re.compile(
     r"(?<=<!-- begin generated -->\n).*(?=<!-- end generated -->)", re.DOTALL
 )
 SHOULD_PANIC = re.compile(r"^ *#\[should_panic.*?\bfn (\w+)", re.MULTILINE | re.DOTALL)
-DESCRIPTION = re.compile(r"\bTrigger: (.+?)\.? Effect: (.+?)\.?$")
+# The worst comes first.
+SEVERITIES = ["Loss", "Wrong answer", "Leak", "Failure", "Minor"]
+DESCRIPTION = re.compile(
+    rf"\bTrigger: (.+?)\.? Effect: (.+?)\.? Severity: ({'|'.join(SEVERITIES)})\.$"
+)
 
 
 @dataclass(frozen=True)
 class ExpectedFailure:
     path: Path
     name: str
-    comment: str
+    trigger: str
+    effect: str
+    severity: str
 
-    def format_row(self) -> str:
-        description = DESCRIPTION.search(self.comment)
-        if not description:
-            sys.exit(
-                f"{self.path}: test={self.name} has should_panic, so its doc comment must end"
-                " with the lines `Trigger: ...` and `Effect: ...`"
-            )
-        trigger, effect = (cell.replace("|", r"\|") for cell in description.groups())
-        return f"| {trigger} | {effect} | [`{self.name}`](../{self.path}) |\n"
+    def format_line(self) -> str:
+        return f"- **{self.severity}.** {self.trigger}. {self.effect} ([test]({self.path})).\n"
 
 
 def list_expected_failures() -> Iterator[ExpectedFailure]:
@@ -43,19 +43,25 @@ def list_expected_failures() -> Iterator[ExpectedFailure]:
         for test in SHOULD_PANIC.finditer(source):
             item_start = max(source.rfind("\n\n", 0, test.start()), 0)
             lines = re.findall(r"^ */// (.*)", source[item_start : test.end()], re.MULTILINE)
-            yield ExpectedFailure(path.relative_to(ROOT), test[1], " ".join(lines))
+            description = DESCRIPTION.search(" ".join(lines))
+            if not description:
+                sys.exit(
+                    f"{path}: test={test[1]} has should_panic, so its doc comment must end with the"
+                    f" lines `Trigger: ...`, `Effect: ...` and `Severity: ...`, one of {SEVERITIES}"
+                )
+            yield ExpectedFailure(path.relative_to(ROOT), test[1], *description.groups())
 
 
 def update_page() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--check", action="store_true", help="fail if the page is outdated")
+    parser.add_argument("--check", action="store_true", help="fail if the list is outdated")
     is_check = parser.parse_args().check
-    rows = "".join(failure.format_row() for failure in list_expected_failures())
-    table = f"\n| Trigger | Effect | Test |\n|---|---|---|\n{rows}\n"
+    failures = sorted(list_expected_failures(), key=lambda row: SEVERITIES.index(row.severity))
+    lines = "".join(failure.format_line() for failure in failures)
     page = PAGE_PATH.read_text(encoding="utf-8")
-    expected_page, table_count = GENERATED_TABLE.subn(lambda _: table, page)
-    if table_count != 1:
-        sys.exit(f"{PAGE_PATH} lacks the comments around its generated table")
+    expected_page, list_count = GENERATED_LIST.subn(lambda _: f"\n{lines}\n", page)
+    if list_count != 1:
+        sys.exit(f"{PAGE_PATH} lacks the comments around its generated list")
     if not is_check:
         PAGE_PATH.write_text(expected_page, encoding="utf-8")
     elif page != expected_page:

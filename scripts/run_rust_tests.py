@@ -56,7 +56,7 @@ def run_tests() -> int:
         counts = count_outcomes(REPORT_PATH)
         print(
             f"{counts['passed']} passed, {counts['failed']} failed,"
-            f" {counts['expected']} expected failures (docs/known-issues.md)"
+            f" {counts['expected']} expected failures (README.md)"
         )
     if missing_flags:
         print(f"Skipped the kernels that need the CPU flags {', '.join(missing_flags)}.")

@@ -64,6 +64,7 @@ fn base_port_without_hosts_is_refused() {
 ///
 /// Trigger: `status`, `audit` or another operator's command reads a benchmark network.
 /// Effect: It needs no flag, against rule GEN-2, and only `audit` warns.
+/// Severity: Minor.
 #[test]
 #[should_panic(expected = "status has accepted a benchmark network")]
 fn status_refuses_a_benchmark_network() {

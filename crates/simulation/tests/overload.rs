@@ -629,6 +629,7 @@ fn the_first_mint_after_a_long_outage_expires_no_transfer() {
 ///
 /// Trigger: A zone returns after more than `anchor_window`, in which its shards have reached no gateway with a new seal.
 /// Effect: The transfers that are being proved or saved on those shards at that moment expire, and must be paid again.
+/// Severity: Failure.
 #[test]
 #[should_panic(expected = "a transaction has expired after the outage")]
 fn the_first_mint_after_a_long_outage_without_gateways_expires_no_transfer() {

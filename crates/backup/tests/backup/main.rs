@@ -589,6 +589,7 @@ fn a_restore_point_takes_a_batch_that_later_seals_omit() {
 /// Trigger: The root or a zone returns after an outage of over 3 epochs, and every disk is lost before the backup has
 /// the next seal.
 /// Effect: The restore refunds the payments that this seal has settled, whose blocks `backup verify` lists as unsealed
+/// Severity: Loss.
 #[test]
 #[should_panic(expected = "the restore point has a settled payment without its seal")]
 fn a_restore_point_has_no_batch_that_settles_after_an_outage() {

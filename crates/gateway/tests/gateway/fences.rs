@@ -182,6 +182,7 @@ async fn a_wallet_that_lacks_a_key_change_verifies_the_fence() {
 ///
 /// Trigger: A wallet's network file has a key change that the nodes and the gateway have not applied.
 /// Effect: The wallet refuses each fence with a vote of that seat, and is stale if all gateways send one.
+/// Severity: Failure.
 #[tokio::test]
 #[should_panic(expected = "InvalidSignature { signer_index: 0 }")]
 async fn a_wallet_with_an_abandoned_key_change_verifies_the_fence() {

@@ -468,6 +468,7 @@ fn a_fence_vote_counts_only_for_the_branch_of_its_record() {
 /// Trigger: Two restores have used the same first view, and a Byzantine node of a shard or its zone replays a seal of
 /// the undone branch.
 /// Effect: The shard can mint that seal, and with it the undone receipts.
+/// Severity: Loss.
 #[test]
 #[should_panic(expected = "the shard has minted a seal of the undone branch")]
 fn a_mint_of_a_branch_that_a_second_restore_has_undone_is_invalid() {

@@ -207,6 +207,7 @@ async fn status_of_an_abandoned_root_block_refuses_no_payment() {
 ///
 /// Trigger: A restore or a recovery undoes the payments of over 32 invoices of a light wallet.
 /// Effect: The restored wallet misses a payment to a later one of them, until `recover` finds it.
+/// Severity: Wrong answer.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the restored wallet lacks the payment")]
 async fn restored_light_wallet_finds_an_invoice_that_follows_undone_sales() {

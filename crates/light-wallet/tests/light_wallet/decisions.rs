@@ -111,6 +111,7 @@ async fn wallet_without_a_gateway_still_gives_its_address() {
 ///
 /// Trigger: A light wallet moves while its web app is open on another device.
 /// Effect: Until its next sync, within 60 epochs, that device still issues invoices for new sales.
+/// Severity: Wrong answer.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the running copy has issued an invoice")]
 async fn running_light_copy_issues_no_invoice_just_after_a_move() {

@@ -120,6 +120,7 @@ async fn return_deadline_is_a_date_also_after_an_outage() {
 ///
 /// Trigger: Two copies of a shop issue one order at different times with `--expires-in`.
 /// Effect: The first can say `unpaid` while the later invoice is payable, and then `paid_late`.
+/// Severity: Wrong answer.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "an unpaid order was paid")]
 async fn order_with_two_expiries_is_not_paid_after_it_was_unpaid() {

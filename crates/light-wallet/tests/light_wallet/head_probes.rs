@@ -194,6 +194,7 @@ async fn wait_on_each_copy_shows_a_customer_who_has_paid_all_earlier_copies() {
 ///
 /// Trigger: Three copies of a light wallet have an open invoice at once, and one customer pays all three.
 /// Effect: The third `request --wait` can end with `open`, and only `requests` or a sync shows the payment.
+/// Severity: Wrong answer.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the third wait has missed its payment")]
 async fn wait_shows_a_customer_of_three_concurrent_invoices() {

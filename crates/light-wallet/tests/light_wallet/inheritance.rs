@@ -754,6 +754,7 @@ async fn prompt_of_a_scan_successor_pays_no_id_that_it_has_inherited_meanwhile()
 ///
 /// Trigger: A `move` fails because neither wallet has a fee, and both later get money and pay from other directories.
 /// Effect: Those copies are independent wallets, so each pays the same id.
+/// Severity: Loss.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "both wallets have paid the id")]
 async fn other_copies_of_two_empty_wallets_pay_an_id_once_after_a_failed_move() {

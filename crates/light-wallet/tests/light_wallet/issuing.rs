@@ -38,6 +38,7 @@ async fn request_is_linkable_only_while_no_index_is_free() {
 ///
 /// Trigger: Two devices of a light wallet issue requests.
 /// Effect: Two requests can share a tag key, which makes their payments linkable.
+/// Severity: Leak.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "two devices share a tag key")]
 async fn restored_devices_issue_distinct_tag_keys() {
@@ -86,6 +87,7 @@ async fn generated_request_has_a_new_tag_key_or_is_linkable() {
 ///
 /// Trigger: A light wallet has 16 unpaid standing requests.
 /// Effect: The payments to a further one can be linkable.
+/// Severity: Leak.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the standing request is linkable")]
 async fn standing_request_is_not_linkable_after_16_generated_ones() {

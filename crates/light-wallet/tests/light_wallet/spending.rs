@@ -167,6 +167,7 @@ async fn payroll_needs_one_gateway_after_much_traffic() {
 ///
 /// Trigger: Fewer than 4 operators serve tables, and the ledger has grown by 128 MiB since the last sync.
 /// Effect: A light wallet's sweep and requests with a chosen id fail.
+/// Severity: Failure.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "GatewaysFailed")]
 async fn sweep_needs_one_gateway_after_much_traffic() {

@@ -258,6 +258,7 @@ fn a_zone_continues_although_only_half_of_it_knows_a_configuration() {
 /// Trigger: The root is down, 3 nodes of a zone lack a configuration, and 3 of the 7 others stop between notarizing and
 /// finalizing the block that adopts it.
 /// Effect: The zone waits until they or the root return. No transfer needs it while the root is down.
+/// Severity: Failure.
 #[test]
 #[should_panic(expected = "the zone waits for the configuration")]
 fn a_zone_continues_after_three_notarizers_of_a_configuration_have_stopped() {

@@ -247,6 +247,7 @@ fn the_cache_holds_the_open_page_and_stays_within_its_limit() {
 /// Trigger: `table_cache_bytes` is less than 16 times the tables of one step of a pass: a tag table, or 64 MiB of
 /// note rows with their whole pages.
 /// Effect: Memory exceeds the limit by up to twice the tables of that step.
+/// Severity: Minor.
 #[test]
 #[should_panic(expected = "a query holds tables beyond the cache's limit")]
 fn tables_that_a_query_reads_stay_within_the_limit_of_the_cache() {

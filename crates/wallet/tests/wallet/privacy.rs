@@ -74,6 +74,7 @@ async fn request_times_do_not_depend_on_duration_of_scan() {
 ///
 /// Trigger: A wallet's scan is slow.
 /// Effect: The times of its requests can show its gateway that it was paid.
+/// Severity: Leak.
 #[tokio::test]
 #[should_panic(expected = "the request times show the duration of the scan")]
 async fn request_times_do_not_depend_on_duration_of_slow_scan() {
