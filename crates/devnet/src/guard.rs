@@ -52,7 +52,8 @@ pub fn run_guard(directory: &Path, removes_directory: bool) -> Result<()> {
     nix::unistd::setsid()?;
     let devnet = Devnet::open(directory)?;
     io::copy(&mut io::stdin(), &mut io::sink())?;
-    devnet.stop()?;
+    // A growth may have added processes meanwhile.
+    Devnet::open(directory).unwrap_or(devnet).stop()?;
     if removes_directory {
         fs::remove_dir_all(directory).with_context(|| format!("cannot remove {directory:?}"))?;
     }

@@ -135,3 +135,16 @@ fn servers_do_not_inherit_the_certificate_authority_of_a_client() {
     let _devnet = TestDevnet::adopt(root, machine);
     assert!(output.status.success(), "{output:?}");
 }
+
+#[test]
+fn guard_stops_the_nodes_that_a_growth_has_added() {
+    let devnet = TestDevnet::start_with_options("--shards 1 --gateways 1");
+    devnet.run("devnet grow --dir net --shards 2");
+    let grown = devnet.open();
+    let pids: Vec<_> = (grown.list_processes())
+        .map(|process| grown.get_pid(process).unwrap().unwrap())
+        .collect();
+    assert!(pids.len() > 40, "{pids:?}");
+    drop(devnet);
+    assert!(!pids.into_iter().any(is_alive));
+}
