@@ -148,6 +148,8 @@ Write one file for each design decision, and list it here. Each new bug gets its
 - [Full-size runs of release 0.4.0](full-size-runs.md)
 - [Where the time goes](where-the-time-goes.md)
 - [The member path at the peak](member-path-at-the-peak.md)
+- [Seeded sequences of restores](restore-sequences.md)
+- [Record tables after a restart and during a stall](record-backfill.md)
 - [Performance of releases 0.1.0 to 0.3.0](performance-before-0.4.0.md)
 - [The gateway tier at 64 shards](gateways-at-full-size.md)
 - [Slow links, slow disks and power loss on separate machines](slow-links-and-power-loss.md)

@@ -147,3 +147,16 @@ Ingest now syncs its states every 2 epochs, and wallets wait for the root's back
 
 1. Are the operators back as soon as the chains after a power loss, and does any wait fail after that?
 2. Is any payment refunded that a wallet sends after the root's restart?
+
+## The fifth run: members return with the chains
+
+The build was e4898914, on a cluster of the same shape, which cost 153 core-hours. These processors had AVX-512 and GFNI, so the member rate was 2,500/s, of
+10,000 transfers/s. [performance.md](../docs/performance.md#outages) has the figures. The processors and the rate differ from the fourth run, so the pair does not isolate a fix.
+
+1. **Operators were current within 12 s of their start,** instead of 50. No wait that began after the power loss missed a settled payment. 1,937 that began before it
+   ended as `stale` or without a gateway, because their 30 s were over before or just after the operators' return.
+2. **No payment that was sent after the root's restart was refunded,** instead of 1,086. Refusals lasted 13 s, against the target of 10.
+3. For 40 s after that, the p99 of `paid` stayed between 1.5 and 5.3 s. We did not find out why.
+4. Generators shed 99 payments in the outages and about 6,000 around the power loss as their own overload, and none collapsed.
+
+Neither run had 64 shards, 20,000 transfers/s or 5,000 member payments/s, so the full-size figures are still those of the third.
