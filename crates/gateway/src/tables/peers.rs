@@ -57,7 +57,7 @@ enum PeerError {
 struct PeerGateway {
     client: GatewayClient,
     is_silent: watch::Receiver<bool>,
-    /// When a probe has last had a reply.
+    /// When a probe or a call has last had a reply.
     last_reply: Arc<LastEvent>,
     pending_calls: PendingCalls,
 }
@@ -103,8 +103,8 @@ impl Peer {
         (self.gateways.iter()).any(|gateway| gateway.last_reply.is_within(duration))
     }
 
-    /// Returns the indexes of the gateways in the order in which a call tries them. One whose probe is
-    /// overdue comes last, before it counts as silent.
+    /// Returns the indexes of the gateways in the order in which a call tries them. One without a reply
+    /// in the last epoch comes last, before it counts as silent.
     fn sort_gateways(&self, epoch: Duration) -> Vec<usize> {
         let first_index = self.preferred_index.load(Ordering::Relaxed);
         let mut indexes = Vec::from_iter((first_index..self.gateways.len()).chain(0..first_index));
@@ -318,7 +318,10 @@ impl Peers {
             };
             let (cause, has_expired) = tokio::select! {
                 result = gateway.pending_calls.run_call(call) => match result {
-                    Ok(answer) => return Ok(answer),
+                    Ok(answer) => {
+                        gateway.last_reply.record_event();
+                        return Ok(answer);
+                    }
                     Err(ApiError::NotFound { .. }) => {
                         (error, refusal_count) = (PeerError::NotFound, refusal_count + 1);
                         ("peer_behind", false)
