@@ -28,6 +28,8 @@ Models that tested or fixed the product found these.
 | A running serving process makes `recovery network` need `damaged`, and a paused gateway slows a restore by 100 s | Leads of a tester |
 | The soak allows 16 to 128 MiB of growth plus the change of the caches, which is looser than 3% for a process below 533 MiB. `catch-up` counts `peer_late` as its injected fault, which a healthy slow peer can cause | By a second reader |
 | `two_moved_nodes_connect…` waits 120 s instead of 5, `no_batch_is_certified…` does not limit its leader's restart, and `a_late_peer_is_named_at_once…` no longer shows that the other peers have answered | By second readers |
+| A successor with over 7 notes keeps several after its sweep, so a copy that syncs just before the record of the ids might pay one again | By reading |
+| `.ci/check-upgrade` still expects the last release's audit to refuse the upgraded network, which that of 0.4.0 does not. In the same run, `send --all` left 0.01, perhaps as a note that is not worth its sweep | Once |
 
 ## Finds that are no bugs
 

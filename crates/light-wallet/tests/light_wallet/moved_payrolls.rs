@@ -112,3 +112,29 @@ async fn successor_refuses_a_refunded_wage_that_it_has_paid_separately() {
         }
     }
 }
+
+/// The old wallet has paid the second wage, and the first is refunded. The successor's prompt is open during the move.
+#[tokio::test(start_paused = true)]
+async fn plan_from_before_a_move_pays_no_inherited_wage() {
+    let (world, options) = (World::start().await, build_options(WaitTarget::Settled));
+    let old = world.create_funded_wallet_of(WalletKind::Scan, 100).await;
+    let new = world.create_funded_wallet_of(WalletKind::Scan, 100).await;
+    let wages = [REMOTE_SHARD, HOME_SHARD].map(|shard| Wage {
+        line_number: 2 - u64::from(shard.0),
+        payee: world.create_payee(shard),
+        amount: 5,
+        memo: Default::default(),
+    });
+    let id = || "january".parse().ok();
+    world.start_refunds(REMOTE_SHARD).await;
+    let plan = old.plan_payroll(id(), wages.to_vec(), &options).await;
+    old.run_payroll(&plan.unwrap(), &options).await.unwrap();
+    world.cut_off_chains(&[]);
+    world.wait_for_epochs(6).await;
+    let copy = new.copy_database();
+    let plan = copy.plan_payroll(id(), wages.to_vec(), &options).await;
+    start_move(&old, &new).await;
+    assert_eq!(continue_move(&old, &new).await.unpaid_wages.len(), 1);
+    let result = copy.run_payroll(&plan.unwrap(), &options).await;
+    assert_eq!(result.err().map(|error| error.code()), Some("inherited_id"));
+}

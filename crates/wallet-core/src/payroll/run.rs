@@ -87,6 +87,9 @@ async fn pay_due_wages(payer: &Payer, plan: &PayrollPlan, options: &PaymentOptio
         if file.is_id_derived {
             check_other_payrolls(store, &file.id, rows, &matching)?;
         }
+        // A move into this wallet may have ended since the plan.
+        let due_rows = matching.list_due_rows(rows).map(|(row, _)| row);
+        store.check_wages_not_inherited(&file.id, due_rows)?;
         let outputs = matching.list_due_outputs(store, rows, |wage| {
             (wage.output).is_some_and(|(commitment, _)| retried_commitments.contains(&commitment))
         })?;
