@@ -3,7 +3,6 @@
 import re
 from collections import Counter
 from collections.abc import Callable
-from pathlib import Path
 
 from .clients import Payment, Snapshot
 from .devnet import FEE, NETWORK_DIRECTORY
@@ -12,6 +11,7 @@ from .scenario import Scenario
 
 CONFIRMED_STATUSES = ("saved", "settled", "refunded")
 SETTLEMENT_EPOCH_COUNT = 3
+TILL_NOTE_AMOUNT = "0.01"
 
 
 def compare_values(subject: str, actual: object, expected: object) -> str | None:
@@ -76,7 +76,10 @@ def check_conservation(scenario: Scenario) -> Cases:
         yield compare_values(f"{wallet.name} balance", sum_balance(snapshot), expected_balance)
         yield compare_values(f"{wallet.name} pending", snapshot.balance["pending"], "0.00")
         closing_balance = scenario.closing_snapshots[wallet.name].balance["private"]
-        yield compare_values(f"{wallet.name} after send --all", closing_balance, "0.00")
+        # The shop's note that records its till stays if it would need a sweep, whose fee it equals.
+        has_till_note = wallet is scenario.shop and closing_balance == TILL_NOTE_AMOUNT
+        expected = TILL_NOTE_AMOUNT if has_till_note else "0.00"
+        yield compare_values(f"{wallet.name} after send --all", closing_balance, expected)
     clear_balance = parse_amount(scenario.snapshots[scenario.shop.name].balance["clear"])
     yield compare_values("shop clear balance", clear_balance, scenario.unshielded_amount)
 
@@ -298,9 +301,6 @@ def check_load(scenario: Scenario) -> Cases:
     fee_total = sum(map(sum_fees, scenario.snapshots.values()))
     fee_total += sum(workload.sum_fees() for workload in scenario.workloads)
     for call in scenario.load_calls:
-        # The generator of 0.1.0 reports the wallets' transactions under `supply`.
-        is_first_release = Path(call.executable).parent == scenario.first_release_directory
-        expected_prefix = "supply:" if is_first_release else "unknown_transaction:"
         reply = call.reply
         yield None if reply.get("outcomes", {}).get("settled") else f"no load: {reply}"
         for violation in reply.get("violations", []):
@@ -311,7 +311,7 @@ def check_load(scenario: Scenario) -> Cases:
                     0 <= excess - amount <= fee_total for amount in unshielded_amounts
                 )
                 yield None if is_explained else violation
-            elif not violation.startswith(expected_prefix):
+            elif not violation.startswith("unknown_transaction:"):
                 yield violation
 
 

@@ -28,10 +28,6 @@ class Wallet:
     history_calls: list[Call] = field(default_factory=list)
     # None selects the recorder's executable.
     executable: Path | None = None
-    # A mnemonic of 0.1.0 does not encode its shard.
-    is_shard_required: bool = False
-    # Release 0.1.0 has no command `payment`.
-    has_lookups: bool = True
     # The other directories with these keys that are in use during the faults.
     copies: list["Wallet"] = field(default_factory=list)
     network_file: str = NETWORK_FILE
@@ -56,9 +52,8 @@ class Wallet:
 
     def restore_copy(self, suffix: str, *arguments: str) -> "Wallet":
         copy = replace(self, name=f"{self.name}-{suffix}", history_calls=[], copies=[])
-        command = ["wallet", "--dir", copy.name, "restore", *NETWORK_ARGUMENTS, *arguments]
-        command += ["--shard", str(self.shard)] * self.is_shard_required
-        self.recorder.run_command(command, self.mnemonic + "\n").require_reply()
+        command = ["restore", *NETWORK_ARGUMENTS, *arguments]
+        copy.run_action(*command, stdin_text=self.mnemonic + "\n").require_reply()
         return copy
 
     def fetch_history(self) -> Call:
@@ -131,8 +126,7 @@ class Payment:
         return status
 
     def fetch_outcome(self, device: Wallet) -> None:
-        if device.has_lookups:
-            self.lookups.append(device.run_action("payment", "--id", self.id))
+        self.lookups.append(device.run_action("payment", "--id", self.id))
 
     def select_entries(self, entries: list[Json], direction: str) -> list[Json]:
         return [

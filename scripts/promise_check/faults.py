@@ -47,7 +47,7 @@ class FaultScenario(Scenario):
         self._add_copies()
         self._probe_healthy_network()
         map_concurrently(lambda workload: workload.prepare_clients(), self.workloads)
-        with self._run_traffic(LOAD_EPOCH_COUNT, has_till=True):
+        with self._run_traffic(LOAD_EPOCH_COUNT):
             self._start_phase("healthy")
             with self._record_healthy_window("10_of_10", 15):
                 self._pay_invoice()
@@ -55,7 +55,7 @@ class FaultScenario(Scenario):
             self._run_shard_outage()
             self._run_total_outage()
             self._wait_for_load()
-        with self._run_traffic(LOAD_EPOCH_COUNT, has_till=True):
+        with self._run_traffic(LOAD_EPOCH_COUNT):
             self._run_site_loss()
             self._run_root_outage()
             self._run_rollback()

@@ -49,7 +49,7 @@ class Server:
 def start_server(wallet: Wallet, *options: str) -> Iterator[Server]:
     arguments = ["--json", "wallet", "--dir", wallet.name, "serve", "--listen", "127.0.0.1:0"]
     with subprocess.Popen(
-        [wallet.recorder.executable, *arguments, *options],
+        [wallet.executable or wallet.recorder.executable, *arguments, *options],
         cwd=wallet.recorder.directory,
         env=ENVIRONMENT,
         stdout=subprocess.DEVNULL,

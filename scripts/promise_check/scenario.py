@@ -10,7 +10,6 @@ from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from dataclasses import replace
-from pathlib import Path
 
 from .clients import (
     AMOUNT_RANGE,
@@ -78,8 +77,6 @@ class Scenario(ABC):
         self.restore_time = 0.0
         self.refund_snapshots: list[Snapshot] = []
         self.load_calls: list[Call] = []
-        # The directory of the executables of 0.1.0, if the run upgrades from that release.
-        self.first_release_directory: Path | None = None
         self._stop_event = threading.Event()
         self._load_end_event = threading.Event()
 
@@ -87,9 +84,8 @@ class Scenario(ABC):
     def run_phases(self) -> None: ...
 
     @contextmanager
-    def _run_traffic(self, load_epoch_count: int, has_till: bool) -> Iterator[None]:
-        if has_till:
-            self.checkout.add_till()
+    def _run_traffic(self, load_epoch_count: int) -> Iterator[None]:
+        self.checkout.add_till()
         self._stop_event.clear()
         self._load_end_event.clear()
         with ThreadPoolExecutor(
@@ -106,14 +102,9 @@ class Scenario(ABC):
             clients.append(executor.submit(self._run_probe, self._fork_generator()))
             for workload in self.workloads:
                 clients.append(executor.submit(workload.run_rounds, self._stop_event))
-            if has_till:
-                clients.append(
-                    executor.submit(
-                        self.checkout.run_sales,
-                        self._sale_generator,
-                        self._stop_event,
-                    )
-                )
+            clients.append(
+                executor.submit(self.checkout.run_sales, self._sale_generator, self._stop_event)
+            )
             try:
                 yield
             finally:
@@ -367,9 +358,7 @@ class Scenario(ABC):
             kill_prefix=kill_prefix,
         )
         wallet.fetch_history()
-        if wallet.has_lookups:
-            lookup = wallet.run_action("payment", "--id", payroll_id)
-            self.payroll_lookups.append((payroll_id, lookup))
+        self.payroll_lookups.append((payroll_id, wallet.run_action("payment", "--id", payroll_id)))
         return call
 
     def _run_payroll_on_all_devices(self, payroll_id: str, *arguments: str) -> list[Call]:

@@ -1,29 +1,36 @@
-"""Follows the coordinated restart of CHANGELOG.md, with transfers in flight at each stage."""
+"""Follows the upgrade steps of CHANGELOG.md while all clients pay."""
 
 import signal
-import subprocess
+import socket
 from pathlib import Path
 
 from .checks import compare_values
-from .clients import OPENING_BALANCE, Wallet, draw_payment
-from .devnet import Devnet, list_nodes, map_concurrently
+from .clients import AMOUNT_RANGE, Wallet, draw_payment
+from .devnet import (
+    CHAINS,
+    GATEWAY_COUNT,
+    NETWORK_DIRECTORY,
+    Devnet,
+    list_nodes,
+    map_concurrently,
+)
 from .recorder import Json, format_amount
-from .scenario import LOAD_EPOCH_COUNT, OUTAGE_MARGIN_EPOCH_COUNT, Scenario
+from .scenario import LOAD_EPOCH_COUNT, Scenario
 
-ANCHOR_WINDOW_EPOCH_COUNT = 120
-OLD_TRAFFIC_EPOCH_COUNT = 15
-# The treasury holds 10 opening balances, and also pays fees.
-LIGHT_FUNDING = OPENING_BALANCE * 9 // 10
-# Releases before 0.4.0 do not print them.
-ADDED_ENTRY_KEYS = ("final", "receipt", "return_of", "employee_name", "employee_number")
+BACKUP_DIRECTORY = f"{NETWORK_DIRECTORY}/backup"
+# The load should outlast the restarts of all nodes and gateways.
+UPGRADE_LOAD_EPOCH_COUNT = 150
+# Step 3 upgrades the gateways of this many operators together.
+FIRST_OPERATOR_COUNT = 4
 
 
 def read_stored_state(wallet: Wallet) -> Json:
-    """Returns the balances and the history that `wallet` prints while all gateways are down."""
-    reply = wallet.run_action("balance").reply | wallet.fetch_history().reply
-    for entry in reply.get("payments", []):
-        for key in ADDED_ENTRY_KEYS:
-            entry.pop(key, None)
+    """Returns the balances and the history that `wallet` prints without a gateway."""
+    with socket.socket() as closed_socket:
+        closed_socket.bind(("127.0.0.1", 0))
+        options = ["--gateway", f"http://127.0.0.1:{closed_socket.getsockname()[1]}"]
+        reply = wallet.run_action("balance", *options).reply
+        reply = reply | wallet.run_action("history", *options).reply
     return {key: reply[key] for key in ("private", "clear", "pending", "payments") if key in reply}
 
 
@@ -31,128 +38,130 @@ class UpgradeScenario(Scenario):
     def __init__(self, devnet: Devnet, seed: int, old_executable: Path) -> None:
         super().__init__(devnet, seed)
         self.old_executable, self.new_executable = old_executable, self.recorder.executable
-        version = subprocess.check_output([old_executable, "--version"], text=True).split()[-1]
-        # Its light wallets become scan wallets.
-        self._is_first_release = version == "0.1.0"
-        if self._is_first_release:
-            self.first_release_directory = old_executable.parent
         self.upgrade_cases: list[str | None] = []
-        self._old_light_wallets = [
-            Wallet(self.recorder, f"old-light-{shard}", shard, is_light=True) for shard in range(2)
-        ]
-        # `light` is created after the upgrade.
-        for wallets in (self.members, self.wallets):
-            wallets.remove(self.light)
-            wallets.extend(self._old_light_wallets)
-        self.employer.opening_balance += LIGHT_FUNDING
         devnet.executable = old_executable
-        for wallet in [*self.wallets, self.collector]:
+        for wallet in self._list_directories():
             wallet.executable = old_executable
-            wallet.is_shard_required = self._is_first_release
-            wallet.has_lookups = not self._is_first_release
 
     def run_phases(self) -> None:
         self._open_accounts()
-        with self._run_traffic(OLD_TRAFFIC_EPOCH_COUNT, has_till=False):
+        self._add_copies()
+        with self._run_traffic(UPGRADE_LOAD_EPOCH_COUNT):
             self._start_phase("the old release")
             self._pay_invoice()
-            self.recorder.sleep_epochs(OLD_TRAFFIC_EPOCH_COUNT)
+            self.devnet.inspect_network(f"backup --to {BACKUP_DIRECTORY}").require_reply()
+            self._upgrade_nodes()
+            self._upgrade_gateways()
             self._wait_for_load()
-            self._stop_old_network()
-        self._start_phase("the wallets are converted")
-        map_concurrently(self._upgrade_wallet, [*self.wallets, self.collector])
-        self._start_new_network()
-        self._open_light_account()
-        self._add_copies()
-        with self._run_traffic(LOAD_EPOCH_COUNT, has_till=True):
-            self._start_phase("the new release, until the old transactions have expired")
-            with self._record_healthy_window("upgraded", ANCHOR_WINDOW_EPOCH_COUNT):
-                self._wait_for_load()
+        self._check_servers()
+        self._upgrade_backup()
+        self._interrupt_payments()
+        self._start_phase("step 6: the wallets are upgraded, with their servers stopped")
+        old_wallets = [row for row in self._list_directories() if row.executable is not None]
+        map_concurrently(self._upgrade_wallet, old_wallets)
+        with self._run_traffic(LOAD_EPOCH_COUNT):
+            self._start_phase("the new release")
+            with self._record_healthy_window("upgraded", 20):
+                self._run_payroll_on_all_devices("january")
             self._run_shard_outage()
+            self._wait_for_load()
         self._complete_payments()
         self._read_final_state()
         self._add_shard()
 
-    def _stop_processes(self, names: list[str]) -> None:
+    def _list_directories(self) -> list[Wallet]:
+        devices = [device for wallet in self.wallets for device in wallet.list_devices()]
+        return [*devices, self.checkout.till, self.collector]
+
+    def _expect_value(self, subject: str, actual: object, expected: object) -> None:
+        self.upgrade_cases.append(compare_values(subject, actual, expected))
+
+    def _restart_processes(self, names: list[str]) -> None:
         self.devnet.send_signal(names, signal.SIGTERM)
-        self.devnet.wait_until_stopped(names)
-
-    def _stop_old_network(self) -> None:
-        """Three chains stop early, so that the wait of step 2 cannot settle every transfer."""
-        self._start_phase("the root stops: transfers are saved, but not sealed")
-        self._stop_processes(list_nodes("root"))
-        self._stop_event.set()
-        self._leave_payment(self.members[0], self.shop, "saved")
-        # Without the root, a light wallet of 0.1.0 cannot see that its transaction is saved.
-        payment = draw_payment(self.generator, self._old_light_wallets[0], self.shop)
-        self.payments.append(payment)
-        payment.send_once("--allow-delay", "--wait", "saved")
-        self._start_phase("the zone stops: transfers are saved, but not reported")
-        self._stop_processes(list_nodes("zone-0"))
-        self._leave_payment(self.members[2], self.shop, "saved")
-        self._write_payroll("january")
-        self._run_payroll("january", "--allow-delay", "--wait", "saved").require_reply()
-        self._start_phase("shard-1 stops: transactions are built, but not saved")
-        self._stop_processes(list_nodes("shard-1"))
-        self._leave_payment(self.shop, self.members[0], "pending")
-        self._start_phase("step 2: the gateways stop, and then the last nodes")
-        self._stop_processes(self.devnet.list_gateways())
-        self.recorder.sleep_epochs(OUTAGE_MARGIN_EPOCH_COUNT)
-        self._stop_processes(list_nodes("shard-0"))
-
-    def _leave_payment(self, payer: Wallet, payee: Wallet, expected_status: str) -> None:
-        payment = draw_payment(self.generator, payer, payee)
-        payment.is_refund_final = expected_status == "saved"
-        self.payments.append(payment)
-        status = payment.send_once("--allow-delay", "--wait", "saved")
-        self.upgrade_cases.append(
-            compare_values(f"{payment.id} at the restart", status, expected_status)
-        )
-
-    def _upgrade_wallet(self, wallet: Wallet) -> None:
-        """The conversion keeps the balances and the history, and the earlier release refuses it."""
-        expected = read_stored_state(wallet)
-        wallet.executable, wallet.has_lookups = self.new_executable, True
-        wallet.is_light &= not self._is_first_release
-        actual = read_stored_state(wallet)
-        old_reply = self.recorder.run_command(
-            ["wallet", "--dir", wallet.name, "balance"], executable=self.old_executable
-        ).reply
-        error_keys = ["error"] if self._is_first_release else ["error", "error_code"]
-        self.upgrade_cases.extend(
-            [
-                None if expected else f"the old {wallet.name} printed no state",
-                compare_values(f"{wallet.name} after its conversion", actual, expected),
-                compare_values(f"reply keys of the old {wallet.name}", list(old_reply), error_keys),
-            ]
-        )
-
-    def _start_new_network(self) -> None:
-        self._start_phase("steps 4 to 6: the new release starts, with operators")
-        self.devnet.executable = self.new_executable
-        self.devnet.run_action("up")
+        self.devnet.restart_processes(names)
         self.devnet.wait_until_recovered()
-        self._run_audit()
+        self.devnet.wait_until_ready(names)
+
+    def _upgrade_nodes(self) -> None:
+        """Follows the maintenance steps of docs/operations.md, in all committees at once.
+
+        After 4 to 6 turns, every quorum has votes of both releases.
+        """
+        self._start_phase("the nodes are upgraded in turns")
+        self.devnet.executable = self.new_executable
+        with self._record_healthy_window("nodes_of_both_releases", 0):
+            for names in zip(*map(list_nodes, CHAINS), strict=True):
+                commands = [f"status --safe-to-stop {name}" for name in names]
+                for call in map_concurrently(self.devnet.inspect_network, commands):
+                    call.require_reply()
+                self._restart_processes(list(names))
+
+    def _upgrade_gateways(self) -> None:
+        """Between releases, payments and scan wallets must continue."""
+        self._start_phase("a new scan wallet pays through old gateways")
+        self._upgrade_wallet(self.shop)
+        self._settle_payment(self.shop, self.employer)
+        self._start_phase("step 3: the gateways are upgraded, with the ingest processes first")
+        for indexes in (range(FIRST_OPERATOR_COUNT), range(FIRST_OPERATOR_COUNT, GATEWAY_COUNT)):
+            names = [
+                name for index in indexes for name in self.devnet.list_operator_processes(index)
+            ]
+            if ingest_names := [name for name in names if "-ingest-" in name]:
+                self._restart_processes(ingest_names)
+            self._restart_processes([name for name in names if name not in ingest_names])
+            self._settle_payment(self.employer, self.shop)
+            self._settle_payment(self.light, self.shop)
+
+    def _settle_payment(self, payer: Wallet, payee: Wallet) -> None:
+        payment = draw_payment(self.generator, payer, payee)
+        self.payments.append(payment)
+        status = payment.send_once(timeout_epoch_count=30)
+        self._expect_value(f"{payment.id} of {payer.name} between releases", status, "settled")
+
+    def _check_servers(self) -> None:
         for name in self.devnet.list_processes():
             actual = self.devnet.get_running_executable(name)
-            self.upgrade_cases.append(
-                compare_values(f"{name} executable", actual, self.new_executable)
-            )
-        call = self.devnet.inspect_network("audit", self.old_executable)
-        self.upgrade_cases.append(
-            compare_values("exit_status of the old audit", call.exit_status, 1)
-        )
+            self._expect_value(f"{name} executable", actual, self.new_executable)
+        self._run_audit()
+        # The ledger's formats are the same, so an auditor can upgrade at any time.
+        self.audits.append(self.devnet.inspect_network("audit", self.old_executable))
 
-    def _open_light_account(self) -> None:
-        """The employer funds it, because the treasury's fee would be missing from `conservation`."""
-        self.light.opening_balance = 0
-        self.light.create_keys()
-        payment = draw_payment(self.generator, self.employer, self.light)
-        payment.amount += LIGHT_FUNDING
-        self.payments.append(payment)
-        payment.send_once("--allow-delay")
-        self.members.append(self.light)
-        self.wallets.append(self.light)
+    def _upgrade_backup(self) -> None:
+        self._start_phase("step 5: the new release continues the backup")
+        self.devnet.inspect_network(f"backup --to {BACKUP_DIRECTORY}").require_reply()
+        index_path = self.recorder.directory / BACKUP_DIRECTORY / "snapshots.index"
+        self._expect_value(f"{index_path} exists", index_path.exists(), True)
+        call = self.recorder.run_command(["backup", "verify", "--from", BACKUP_DIRECTORY])
+        self._expect_value("ok of backup verify", call.reply.get("ok"), True)
+
+    def _interrupt_payments(self) -> None:
+        """Leaves pending and saved payments and an unfinished payroll in the old wallets."""
+        self._start_phase("commands of the old release are killed")
+        self._write_payroll("january")
+        self._run_payroll("january", kill_prefix="Submitted 1 ")
+        for payer, kill_prefix in [
+            (self.members[0], "Submitted"),
+            (self.members[2], "Saved"),
+            (self.light, "Submitted"),
+        ]:
+            payment = draw_payment(self.generator, payer, self.shop)
+            self.payments.append(payment)
+            payment.send_once(kill_prefix=kill_prefix)
+            exit_status = payment.attempts[-1].call.exit_status
+            self._expect_value(f"exit_status of {payment.id}", exit_status, -signal.SIGKILL)
+
+    def _upgrade_wallet(self, wallet: Wallet) -> None:
+        """The migration keeps the balances and the history, and the old release then refuses it."""
+        expected = read_stored_state(wallet)
+        wallet.executable = None
+        self._expect_value(f"the old {wallet.name} lists payments", "payments" in expected, True)
+        self._expect_value(f"{wallet.name} after its upgrade", read_stored_state(wallet), expected)
+        old_reply = self.recorder.run_command(
+            ["wallet", "--dir", wallet.name, "history"], executable=self.old_executable
+        ).reply
+        self._expect_value(
+            f"reply keys of the old {wallet.name}", list(old_reply), ["error", "error_code"]
+        )
 
     def _add_shard(self) -> None:
         """The collector has the network file of the old release, and pays the added shard."""
@@ -160,15 +169,11 @@ class UpgradeScenario(Scenario):
         self.devnet.run_action("grow", "--shards", "3")
         member = Wallet(self.recorder, "added-member", 2, opening_balance=0)
         member.create_keys()
-        amount = format_amount(LIGHT_FUNDING)
+        amount = format_amount(self.generator.randrange(*AMOUNT_RANGE))
         arguments = ["--to", member.address, "--amount", amount, "--allow-delay"]
         status = self.collector.run_action("send", *arguments).require_reply()["status"]
+        self._expect_value("payment to the added shard", status, "settled")
         balance = member.run_action("balance").require_reply()["private"]
+        self._expect_value("balance on the added shard", balance, amount)
         audit = self.devnet.inspect_network("audit").require_reply()
-        self.upgrade_cases.extend(
-            [
-                compare_values("payment to the added shard", status, "settled"),
-                compare_values("balance on the added shard", balance, amount),
-                compare_values("audited chain_count", len(audit["chains"]), 5),
-            ]
-        )
+        self._expect_value("audited chain_count", len(audit["chains"]), 5)
