@@ -68,6 +68,21 @@ tests:
         exp_samples:
           - { labels: '{severity="page",alertname="BackupStale"}', value: 1 }
           - { labels: '{severity="ticket",alertname="BackupSnapshotFailed"}', value: 1 }
+  - name: a backup that stays 20 s behind
+    interval: 15s
+    input_series: [*a, *b, *c, *d, *e, { series: 'shardnote_backup_age_seconds', values: '20x60' }]
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 15m
+        exp_samples:
+          - { labels: '{severity="page",alertname="BackupStale"}', value: 1 }
+  - name: a backup that is sometimes late
+    interval: 15s
+    input_series: [*a, *b, *c, *d, *e, { series: 'shardnote_backup_age_seconds', values: '4x44 30x4 9x10' }]
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 15m
+        exp_samples: []
   - name: the only audit is down
     interval: 15s
     input_series: [*a, *b, *c, *d, *e, { series: 'up{job="shardnote-audit"}', values: '1x3 0x57' }]

@@ -32,10 +32,10 @@ groups:
         labels: { severity: page }
         annotations: { summary: "No audit verifies the new blocks of {{ or $labels.chain \"any chain\" }}" }
       - alert: BackupStale
-        expr: min(shardnote_backup_age_seconds) > 60 or max(up{job="shardnote-backup"}) == 0
+        expr: min(shardnote_backup_age_seconds) > 10 or max(up{job="shardnote-backup"}) == 0
         for: 5m
         labels: { severity: page }
-        annotations: { summary: "No backup has the last minute of the ledger" }
+        annotations: { summary: "No backup has been within 10 s of the ledger for 5 minutes" }
       - alert: ChainStalled
         expr: min by (chain) (shardnote_gateway_block_age_seconds) > 10
         for: 15s
