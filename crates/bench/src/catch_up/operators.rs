@@ -163,7 +163,8 @@ impl Operators {
         )
     }
 
-    /// Returns the number of wallets' calls that a stopped or silent peer has failed.
+    /// Returns the number of wallets' calls that a peer has failed. A healthy peer can be late, but the wallet
+    /// then turns to the fifth operator, so it has still called the faulty one.
     fn count_failed_peer_calls(&self) -> u64 {
         let count_cause =
             |cause| self.sum_metric(&format!("table_failures_total{{cause=\"{cause}\"}}"));

@@ -614,6 +614,12 @@ mod tests {
             assert_eq!(answers, Ok(vec![true, true, expected_answer]));
             assert_eq!(delay.1.load(Ordering::Relaxed), expected_call_count);
             assert_eq!(peers.is_late(peer), !expected_answer);
+            if !expected_answer {
+                // A named peer cancels the other calls, so only the wallet's next call shows their answers.
+                let (mut requests, key) = (requests, OperatorKey::from_seed(&[4; 32]));
+                requests[2].key.operator_key = key.encryption_key().0;
+                assert_eq!(forward_requests(&peers, &requests).await, Ok(vec![true; 3]));
+            }
         }
     }
 

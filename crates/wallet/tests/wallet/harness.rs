@@ -46,7 +46,7 @@ pub struct Harness {
     /// The only gateway of the network file.
     pub gateway: MockGateway,
     pub founder_mnemonic: Mnemonic,
-    chains: Arc<Mutex<Chains>>,
+    pub chains: Arc<Mutex<Chains>>,
     proving_keys: ProvingKeyCache,
 }
 

@@ -3,7 +3,8 @@
 use std::sync::{Arc, Mutex};
 
 use shardnote_wallet::{
-    Operation, PaymentOptions, PaymentRequest, PaymentStatus, SyncProgress, Wallet, WalletOptions,
+    Operation, PaymentEvent, PaymentOptions, PaymentRequest, PaymentStatus, SyncProgress, Wallet,
+    WalletOptions,
 };
 
 use crate::{harness::*, mock_gateway::Fault};
@@ -166,6 +167,33 @@ async fn notes_are_released_only_after_certified_expiry() {
         fetch_history(&founder).await[1..],
         ["outgoing private 300 settled"]
     );
+}
+
+/// The mock gateway adds no epoch during a proof, so only this test has a proof that outlasts its anchor.
+#[tokio::test]
+async fn payment_whose_anchor_expires_during_its_proof_costs_nothing_and_pays_once() {
+    let harness = Harness::start().await;
+    let founder = harness.create_founder(1000).await;
+    let (payee, _) = harness.create_wallet("payee", 0).await;
+    let request = build_request("rent", payee.address(), 300);
+    let chains = Arc::clone(&harness.chains);
+    let options = PaymentOptions {
+        on_event: Some(Arc::new(move |event| {
+            if matches!(event, PaymentEvent::Proved) {
+                (chains.lock().unwrap()).advance_epochs(ANCHOR_WINDOW_EPOCH_COUNT + 2);
+            }
+        })),
+        ..PaymentOptions::default()
+    };
+    let outcome = founder.pay(&request, &options).await.unwrap();
+    assert_eq!(outcome.status, PaymentStatus::Failed);
+    assert_eq!(fetch_private_balance(&founder).await, 1000);
+
+    for _ in 0..2 {
+        pay_and_settle(&founder, &request).await;
+    }
+    assert_eq!(fetch_private_balance(&founder).await, 700 - FEE);
+    assert_eq!(fetch_private_balance(&payee).await, 300);
 }
 
 #[tokio::test]

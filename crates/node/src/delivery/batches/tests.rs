@@ -238,8 +238,11 @@ fn no_batch_is_certified_until_7_nodes_have_synced_it() {
             // A restart of node 5 drops the only copy of the outputs, which the shard then sends again.
             if full_index == 5 {
                 let chain = zone.cluster.nodes[&peer].chain.clone();
+                let mut waited_ms = 0;
                 while chain.phase() != Phase::Voting {
+                    assert!(waited_ms < 5000, "the restarted leader does not vote");
                     zone.sleep_ms(10).await;
+                    waited_ms += 10;
                 }
                 zone.push_report(1, |_| {});
             }
