@@ -155,6 +155,9 @@ Write one file for each design decision, and list it here. Each new bug gets its
 - [Slow links, slow disks and power loss on separate machines](slow-links-and-power-loss.md)
 - [Speed of payroll and `serve` after payment locks and tills](wallet-speed.md)
 - [The cost and the checks of the fixes since 0.2.0](cost-of-correctness-fixes.md)
+- [What the fixes of release 0.5.0 cost](release-0.5.0.md)
+- [Contradictions in the manual of 0.4.0](manual-contradictions.md)
+- [Second readings of changed fault tests](changed-fault-tests.md)
 - [Test runs of 0.1.0](test-runs.md)
 - [Operator trial](operator-trial.md)
 - [Safety review](safety-review.md)
