@@ -163,6 +163,14 @@ fn seeds_that_have_failed_keep_every_promise() {
     }
 }
 
+/// A signer of a recovery record needs the state of a block that only the logs of other nodes hold.
+#[test]
+fn a_shard_recovers_after_damage_to_its_logs_histories_and_states() {
+    let result = SETUP.simulate_seed(20095, &OPTIONS);
+    assert_eq!(result.violations, Vec::<String>::new());
+    assert!(result.counts["shard_recovery"] > 0);
+}
+
 /// A power loss leaves the record's block on only 2 nodes, which the other signers must fetch it from.
 #[test]
 fn a_shard_resumes_after_an_interrupted_recovery() {

@@ -19,7 +19,7 @@ use commonware_cryptography::certificate::Attestation;
 use commonware_parallel::Sequential;
 use commonware_storage::journal;
 use rand::CryptoRng;
-use shardnote_protocol::{certificate, digest, genesis::COMMITTEE_SIZE};
+use shardnote_protocol::{certificate, digest, genesis::COMMITTEE_SIZE, header::Header};
 
 /// A notarization, nullification or finalization of the node's chain.
 pub(crate) struct ViewCertificate(pub(super) Certificate<Scheme, Digest>);
@@ -68,6 +68,20 @@ impl ViewCertificate {
             &Scheme::new(&replica.membership, head_view),
             &Sequential,
         )
+    }
+
+    /// Converts a verified finalization of `header`, and returns `None` for any other certificate.
+    pub fn convert_finalization(
+        &self,
+        header: &Header,
+        replica: &Replica,
+    ) -> Option<certificate::Certificate> {
+        let Certificate::Finalization(finalization) = &self.0 else {
+            return None;
+        };
+        let head_view = replica.chain.head().state.header.context.view;
+        (self.block_digest() == Some(header.compute_digest())).then_some(())?;
+        Scheme::new(&replica.membership, head_view).convert_finalization(finalization, header)
     }
 
     /// Returns the encoded vote of the seat `index`, if that is among the signers.

@@ -7,7 +7,9 @@ use super::{
 use crate::{
     NodeError,
     chain::StoredBlock,
+    consensus::list_certificates,
     membership::PeerId,
+    replica::list_logged_blocks,
     runtime::{Runtime, get_time_ms, run_blocking},
 };
 use commonware_macros::select;
@@ -20,6 +22,7 @@ use shardnote_protocol::{
 };
 use std::{
     collections::BTreeMap,
+    iter::successors,
     sync::Arc,
     time::{Duration, SystemTime},
 };
@@ -225,6 +228,48 @@ impl<E: Runtime> Recovery<E> {
             return Ok(Err(error));
         }
         self.append_run(&mut run).await.map(|_| Ok(()))
+    }
+
+    /// Rule LOG-5: executes the blocks above the head whose finalization is in the log. Consensus does that
+    /// too, but it does not start on a stopped chain, whose other nodes may have no copy of them.
+    pub(super) async fn replay_logged_blocks(&self) -> Result<(), NodeError> {
+        let (replica, head) = (&self.replica, self.replica.chain.head());
+        // The start has read the same journal, and has marked the log as lost if that failed.
+        let Ok(certificates) = list_certificates(self.context.child("journal"), &replica.log).await
+        else {
+            return Ok(());
+        };
+        let (mut digest, head_view) = (head.digest, head.state.header.context.view);
+        drop(head);
+        let logged_blocks = list_logged_blocks(&replica.log, &replica.batches, head_view);
+        let mut blocks = BTreeMap::from_iter(
+            (logged_blocks.into_iter()).map(|block| (block.header.compute_digest(), block)),
+        );
+        for finalization in certificates.iter().filter(|inner| inner.is_finalization()) {
+            let Some(last_digest) = finalization.block_digest() else {
+                continue;
+            };
+            let get_parent = |digest: &_| Some(blocks.get(digest)?.header.parent);
+            let mut digests = Vec::from_iter(successors(Some(last_digest), get_parent));
+            if digests.pop() != Some(digest) || digests.is_empty() {
+                continue;
+            }
+            let header = &blocks[&last_digest].header;
+            let Some(certificate) = finalization.convert_finalization(header, replica) else {
+                continue;
+            };
+            let segment = Segment {
+                blocks: Vec::from_iter(digests.iter().rev().filter_map(|key| blocks.remove(key))),
+                descendants: Vec::new(),
+                certificate,
+            };
+            if let Err(error) = self.import_segments(vec![segment]).await? {
+                tracing::debug!(%error, "a finalization in the log no longer verifies");
+                break;
+            }
+            digest = last_digest;
+        }
+        Ok(())
     }
 
     /// Executes and stores the certified blocks of `run`, and returns the new height.

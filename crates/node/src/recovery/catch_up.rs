@@ -103,7 +103,7 @@ impl<E: Runtime> Recovery<E> {
     }
 
     /// Whether the log has a block that the state could execute next.
-    fn has_logged_child(&self) -> bool {
+    pub(super) fn has_logged_child(&self) -> bool {
         let (chain, head) = (&self.replica.chain, self.replica.chain.head());
         let blocks = (self.replica.log).list_blocks_after(head.state.header.context.view);
         chain.has_state() && (blocks.iter()).any(|block| block.header.parent == head.digest)

@@ -25,6 +25,7 @@ use shardnote_protocol::{
     signature::SigningKey,
 };
 use shardnote_recovery::{Coordinator, Endpoints, RecoveryError};
+use shardnote_store::{Durability, Store, StoreReader, Table, WriteBatch};
 use std::{
     ops::Range,
     sync::{
@@ -770,6 +771,39 @@ fn a_new_chain_recovers_from_its_logs_alone() {
             .recover_chain(network, SHARD, &[LostLog])
             .await;
         network.assert_continues_after(&saved, 1).await;
+    });
+}
+
+/// Seat 6 has the highest head and a damaged state, and only the logs of 4 and 5 hold the blocks of that head.
+/// It is the seventh signer, so it needs a snapshot of a head that is at least as high.
+#[test]
+fn a_signer_with_a_damaged_state_gets_one_from_the_finalized_blocks_in_other_logs() {
+    run_standard_network(&ALL_CHAINS, async |network| {
+        // The blocks that a node downloads do not enter its log.
+        network.stop_seats(SHARD, 6..7).await;
+        network.save_transfer(0).await;
+        network.start_seats(SHARD, 6..7).await;
+        network.sleep(3000).await;
+        network.stop_seats(SHARD, 6..7).await;
+        let saved = network.save_transfer(1).await;
+        network.crash_seats(SHARD, 0..6).await;
+        network.crash_seats(SHARD, 7..10).await;
+        network.wipe_seats(SHARD, 0..4).await;
+        let image = network.copy_data(SHARD, 6);
+        image.history.modify_files(|_, bytes| bytes.fill(0));
+        network.restore_data(SHARD, 6, image).await;
+        let store = &network.cluster.disks[&select_peers(SHARD, 6..7)[0]].store;
+        let (key, _) = store.iterate_table(Table::State).last().unwrap().unwrap();
+        let mut batch = WriteBatch::new();
+        batch.delete(Table::State, key);
+        store.write(batch, Durability::Synced).unwrap();
+
+        network.start_seats(SHARD, 0..7).await;
+        network.sleep(10_000).await;
+        Operators::new(network)
+            .recover_chain(network, SHARD, &UnknownCause::ALL)
+            .await;
+        network.assert_continues_after(&saved, 2).await;
     });
 }
 
