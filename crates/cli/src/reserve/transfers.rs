@@ -96,6 +96,12 @@ async fn open_float(directory: &Path, books: &Books, connection: &Connection) ->
     Ok(float)
 }
 
+/// Rule MOVE-3: a thief may have the mnemonic of a float that has moved.
+async fn check_float(float: &Wallet) -> Result<()> {
+    float.sync().await?;
+    (float.check_not_moved().await).context("--float cannot receive a tranche")
+}
+
 /// Makes the payment `id` of `wallet` unless any copy has, and fails unless it settles.
 pub(super) async fn settle_payment(
     wallet: &Wallet,
@@ -129,9 +135,10 @@ impl IssueArguments {
             (amount.0.checked_sub(books.wallet.genesis().fee.0)).filter(|&amount| amount > 0);
         let shielded_amount = shielded_amount.context("--amount does not exceed the fee")?;
         let float = open_float(&self.float_directory, books, connection).await?;
+        check_float(&float).await?;
         let heading = self
             .order
-            .complete_order(books, float.clear_address())
+            .complete_order(books, float.clear_address(), Some(&float))
             .await?;
         // The id names the account, because the numbers of a new set of officers start at 1 again.
         let id = format!(
@@ -179,14 +186,19 @@ impl TransferArguments {
             payee.shard
         );
         books
-            .report_status(&self.order.complete_order(books, payee).await?)
+            .report_status(&self.order.complete_order(books, payee, None).await?)
             .await
     }
 }
 
 impl OrderArguments {
-    /// Ends once the ledger has the transfer to `payee`, and returns a line that says so.
-    async fn complete_order(&self, books: &Books, payee: ClearAddress) -> Result<String> {
+    /// Ends once the ledger has the transfer to `payee`, and returns a line that says so. `float` is the payee's wallet.
+    async fn complete_order(
+        &self,
+        books: &Books,
+        payee: ClearAddress,
+        float: Option<&Wallet>,
+    ) -> Result<String> {
         let (genesis, state) = (books.wallet.genesis(), books.fetch_state().await?);
         let (number, amount, next_number) = (self.number, self.amount, state.nonce + 1);
         let order = Order {
@@ -213,7 +225,8 @@ impl OrderArguments {
             let duration = self
                 .timeout_seconds
                 .map_or(Duration::MAX, Duration::from_secs);
-            let Ok(result) = timeout(duration, self.collect_signature(books, coordinator)).await
+            let Ok(result) =
+                timeout(duration, self.collect_signature(books, coordinator, float)).await
             else {
                 bail!(
                     "order {number} was not saved within --timeout. An attempt that is signed can still be saved; repeat the command with the same --number"
@@ -269,7 +282,12 @@ impl OrderArguments {
     }
 
     /// Ends once the ledger has a transfer with the order's number.
-    async fn collect_signature(&self, books: &Books, mut coordinator: Coordinator) -> Result<()> {
+    async fn collect_signature(
+        &self,
+        books: &Books,
+        mut coordinator: Coordinator,
+        float: Option<&Wallet>,
+    ) -> Result<()> {
         let (account, timing) = (books.wallet.clear_account(), books.wallet.genesis().timing);
         let (mut printer, mut warning_printer) = (StatePrinter::default(), StatePrinter::default());
         let (mut next_submission, mut refusal) = (Instant::now(), None);
@@ -297,6 +315,10 @@ impl OrderArguments {
                 .as_ref()
                 .filter(|_| Instant::now() >= next_submission)
             {
+                // The float can move while the officers sign.
+                if let Some(float) = float {
+                    check_float(float).await?;
+                }
                 refusal = account.submit_transaction(transaction).await?;
                 next_submission = Instant::now() + Duration::from_millis(timing.epoch_ms);
             }

@@ -91,6 +91,7 @@ fn reserve_guide_works_and_one_officer_cannot_move_the_reserve() {
     check_books(&devnet);
     check_replaced_order(&devnet);
     check_reserved_ids(&devnet);
+    check_moved_float(&devnet);
 }
 
 fn check_refusals(devnet: &TestDevnet) {
@@ -201,6 +202,19 @@ fn check_reserved_ids(devnet: &TestDevnet) {
         let arguments = format!("{command} --id {prefix}-4 --amount 100");
         assert_error(devnet.root.path(), &arguments, "reserves for its own ids");
     }
+}
+
+/// The float moves while an order awaits its officers.
+fn check_moved_float(devnet: &TestDevnet) {
+    let issue = format!("{ISSUE} --number 4 --amount 100 --timeout 200");
+    let mut treasurer = RunningCommand::start(devnet, &issue);
+    treasurer.wait_for_line("Order 4 needs");
+    devnet.run("wallet --dir float move --to-shard 1");
+    let _officers = [("officer-2", "drive-2"), ("officer-3", "drive-3")]
+        .map(|(name, drive)| RunningCommand::start_officer(devnet, name, drive));
+    assert!(!treasurer.0.wait().unwrap().success());
+    assert_eq!(devnet.run("reserve --dir books status")["next_number"], 4);
+    assert_error(devnet.root.path(), &issue, "cannot receive a tranche");
 }
 
 fn check_books(devnet: &TestDevnet) {
