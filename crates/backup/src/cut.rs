@@ -20,7 +20,8 @@ use shardnote_protocol::{
 
 use crate::Point;
 
-/// Bounds the memory while another chain holds the cut back.
+/// Bounds the memory while another chain holds the cut back. The oldest and the newest half are kept, so the
+/// cut can both advance in steps and jump to the tips.
 const MAX_CANDIDATE_COUNT: usize = 4096;
 /// A healthy network decides a batch within this many epochs. No cut waits for a seal once certified blocks
 /// show that it is later than that.
@@ -71,7 +72,7 @@ impl CutFinder {
             // A long download has few certified blocks, and the other chains may have reached only an old one.
             let mut older = candidates.range(1..MAX_CANDIDATE_COUNT / 2);
             let index = older.position(|candidate| !candidate.has_certificate);
-            candidates.remove(1 + index.unwrap_or(0));
+            candidates.remove(index.map_or(MAX_CANDIDATE_COUNT / 2, |index| index + 1));
         }
     }
 
@@ -80,8 +81,10 @@ impl CutFinder {
         for HeaderProof { header, .. } in list_certified_reports(block) {
             let digests = self.reported_digests.entry(header.chain).or_default();
             digests.insert(header.height, header.compute_digest());
-            if digests.len() > MAX_CANDIDATE_COUNT {
-                digests.pop_first();
+            if digests.len() > MAX_CANDIDATE_COUNT
+                && let Some(&height) = digests.keys().nth(MAX_CANDIDATE_COUNT / 2)
+            {
+                digests.remove(&height);
             }
         }
     }

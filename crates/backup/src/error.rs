@@ -100,7 +100,7 @@ impl BackupError {
     }
 
     /// Tells whether the contents of a file are gone, so that repeating the read cannot succeed.
-    pub(crate) fn is_lost_file(&self) -> bool {
+    pub fn is_lost_file(&self) -> bool {
         self.is_missing_file() || matches!(self, Self::Damaged { .. })
     }
 

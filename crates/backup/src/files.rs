@@ -37,7 +37,7 @@ impl BackupDirectory {
         self.0.join(format!("snapshots/{chain}/{height:012}"))
     }
 
-    pub(crate) fn find_last_sequence(&self) -> Result<Option<u64>, BackupError> {
+    pub fn find_last_sequence(&self) -> Result<Option<u64>, BackupError> {
         for group in list_numbers(&self.0.join("increments"))?.into_iter().rev() {
             let path = self.get_increment_path(group.saturating_mul(INCREMENTS_PER_DIRECTORY));
             if let Some(sequence) = list_numbers(get_parent(&path))?.pop() {

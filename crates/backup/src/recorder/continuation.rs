@@ -133,6 +133,19 @@ impl Recorder {
         }
     }
 
+    /// Advances the restore points as far as all stored blocks allow. A round can stop earlier, because it keeps
+    /// only some of the blocks after a restore point in memory.
+    pub fn advance_restore_points(&mut self) -> Result<(), BackupError> {
+        loop {
+            let sequence = self.next_sequence;
+            self.load_restore_candidates();
+            self.write_increment(false)?;
+            if self.next_sequence == sequence {
+                return Ok(());
+            }
+        }
+    }
+
     /// Lets each stored block after a restore point become the next one. Otherwise only the tips and new blocks can,
     /// which suffices while the chains grow. It must precede the first round, and follow each one that abandons blocks.
     pub fn load_restore_candidates(&mut self) {

@@ -210,3 +210,71 @@ fn a_source_with_few_certificates_puts_no_unsealed_batch_in_a_restore_point() {
         test.ledger.advance_epoch(&[]);
     }
 }
+
+/// The survivor has more blocks than the recorder keeps in memory, and their second half cites a lost seal.
+#[test]
+fn a_survivor_with_thousands_of_blocks_keeps_all_that_cite_no_lost_one() {
+    let mut test = TestBackup::new();
+    test.record_ledger();
+    let mut source = LedgerSource::new(&test.ledger);
+    let extend_shard = |ledger: &mut TestLedger| {
+        (0..2200).for_each(|_| ledger.save_transactions(ShardId(0), &[]).unwrap());
+        ledger.chains[&SHARD].state.header.height
+    };
+    let expected_height = extend_shard(&mut test.ledger);
+    test.ledger.advance_epoch(&[ZONE, SHARD]);
+    let seal = test.ledger.chains[&ChainId::Root].blocks.last().unwrap();
+    let seal = test.ledger.certify_block(seal);
+    let executed = test
+        .ledger
+        .build_block(SHARD, |builder| builder.set_mint(&seal));
+    test.ledger.finalize_block(executed.unwrap());
+    (source.tip_heights).insert(SHARD, extend_shard(&mut test.ledger));
+    source.ledger = test.ledger.clone();
+    let mut recorder = test.open_recorder(vec![Arc::new(source)]).unwrap();
+    recorder.load_restore_candidates();
+    test.record_rounds(&mut recorder);
+    recorder.advance_restore_points().unwrap();
+    let point = &recorder.manifest().unwrap().chains[&SHARD].restore_point;
+    assert_eq!(point.height, expected_height + 1);
+}
+
+/// A record must keep the descendant whose certificate a zone has cited, so each seal draws a further batch into the cut.
+///
+/// Trigger: The committees finalize so few blocks that every seal of over 3 epochs cites a block through a descendant with
+/// a batch, and every disk is lost.
+/// Effect: The restore refunds the payments of the last seconds that `backup verify` lists as unsealed, even if they had
+/// settled.
+/// Severity: Loss.
+#[test]
+#[should_panic(expected = "the restore point has a settled payment without its seal")]
+fn a_restore_point_has_no_unsealed_batch_if_seals_cite_descendants() {
+    let mut test = TestBackup::new();
+    test.record_ledger();
+    test.save_payment();
+    for _ in 0..5 {
+        test.save_payment();
+        let ledger = &mut test.ledger;
+        let reported_height = ledger.chains[&ZONE].state.children()[0].height as usize;
+        let blocks = &ledger.chains[&SHARD].blocks[reported_height + 1..];
+        let segment = ledger.network.certify_blocks(blocks.to_vec());
+        let executed = ledger.build_block(ZONE, |builder| {
+            (0..blocks.len() - 1).try_for_each(|index| {
+                let mut report = Arc::unwrap_or_clone(ledger.create_shard_report(&blocks[index]));
+                report.proof = segment.get_header_proof(index).unwrap();
+                builder.add_shard_report(&Arc::new(report))
+            })
+        });
+        ledger.finalize_block(executed.unwrap());
+        ledger.advance_epoch(&[SHARD]);
+    }
+    let manifest = test.record_ledger();
+    test.ledger.advance_epoch(&[]);
+    let seal = test.ledger.chains[&ChainId::Root].blocks.last().unwrap();
+    let decision = &seal.body.root_contents().unwrap().decisions[0];
+    assert!(decision.accept_mask.accepts(ShardId(1)));
+    assert!(
+        manifest.chains[&SHARD].restore_point.height < decision.batch.height,
+        "the restore point has a settled payment without its seal"
+    );
+}

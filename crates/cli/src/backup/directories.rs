@@ -9,7 +9,7 @@ use std::{
 
 use anyhow::{Context, Result};
 use shardnote_api::ChainTip;
-use shardnote_backup::{Backup, BackupDirectory, ClaimedTip, FrameSource};
+use shardnote_backup::{Backup, BackupDirectory, BackupError, ClaimedTip, FrameSource};
 use shardnote_command::files::read_network;
 use shardnote_history::History;
 use shardnote_protocol::{block::Block, certificate::Segment, chain::ChainId, network::Network};
@@ -25,8 +25,12 @@ pub(crate) struct LocalSource {
 enum Blocks {
     /// Those in the data directory of a node or a gateway.
     Histories(BTreeMap<ChainId, Arc<History>>),
-    /// What `shardnote backup` writes.
-    Increments(Box<Backup>),
+    /// What `shardnote backup` writes, as of the newest readable increment.
+    Increments {
+        backup: Box<Backup>,
+        /// Whether a later increment is unreadable, and may hold later blocks.
+        has_lost_increment: bool,
+    },
 }
 
 impl LocalSource {
@@ -48,11 +52,7 @@ impl LocalSource {
                 network_id == network.genesis.id(),
                 "it belongs to another network, with network_id={network_id}"
             );
-            Ok(Blocks::Increments(Box::new(open_backup(
-                backup_directory,
-                &saved,
-                None,
-            )?)))
+            open_increments(&backup_directory, &saved)
         };
         Ok(Self {
             name: format!("directory={directory:?}"),
@@ -71,14 +71,42 @@ impl LocalSource {
                     claimed_height: history.get_claimed_height().ok(),
                 }))
             }
-            Blocks::Increments(backup) => Vec::from_iter(backup.manifest().chains.iter().map(
-                |(&chain, entry)| ChainTip {
-                    chain,
-                    height: entry.tip.height,
-                    timestamp_ms: entry.tip.timestamp_ms,
-                    claimed_height: Some(entry.tip.height),
-                },
-            )),
+            Blocks::Increments {
+                backup,
+                has_lost_increment,
+            } => Vec::from_iter(
+                backup
+                    .manifest()
+                    .chains
+                    .iter()
+                    .map(|(&chain, entry)| ChainTip {
+                        chain,
+                        height: entry.tip.height,
+                        timestamp_ms: entry.tip.timestamp_ms,
+                        claimed_height: (!has_lost_increment).then_some(entry.tip.height),
+                    }),
+            ),
+        }
+    }
+}
+
+/// Opens the newest increment whose manifest is readable.
+fn open_increments(directory: &BackupDirectory, network: &Network) -> Result<Blocks> {
+    let last_sequence = directory.find_last_sequence()?;
+    let mut sequence = last_sequence;
+    loop {
+        let error = match open_backup(directory.clone(), network, sequence) {
+            Ok(backup) => {
+                return Ok(Blocks::Increments {
+                    backup: Box::new(backup),
+                    has_lost_increment: sequence != last_sequence,
+                });
+            }
+            Err(error) => error,
+        };
+        sequence = sequence.and_then(|sequence| sequence.checked_sub(1));
+        if sequence.is_none() || !error.downcast_ref().is_some_and(BackupError::is_lost_file) {
+            return Err(error);
         }
     }
 }
@@ -184,7 +212,7 @@ impl FrameSource for LocalSource {
         match &self.blocks {
             Blocks::Histories(histories) => Ok((histories.get(&chain))
                 .map_or_else(Vec::new, |history| history.read_frame(heights))),
-            Blocks::Increments(backup) => {
+            Blocks::Increments { backup, .. } => {
                 (backup.read_frame(chain, heights)).map_err(|error| error.to_string())
             }
         }

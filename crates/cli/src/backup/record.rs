@@ -214,6 +214,7 @@ impl BackupJob {
                 break;
             }
         }
+        recorder.advance_restore_points()?;
         let network = read_network(&self.directory.get_network_path())?;
         for directory in &self.source_directories {
             for tip in
