@@ -22,7 +22,7 @@ use crate::{
     chain::ChainId,
     chain_map::ChainMap,
     digest::Digest,
-    genesis::Genesis,
+    genesis::{Genesis, MAX_FAULTY_COUNT},
     header::{BlockVersion, Header},
     key_change::{ChangeId, KeyChange, MAX_KEY_CHANGE_PAGE_SIZE, Seats, count_changes},
 };
@@ -112,6 +112,14 @@ impl CommitteeTracker {
     pub fn get_newest_seats(&self, chain: ChainId) -> Result<Arc<Seats>, CertificateError> {
         let history = self.lock_history(chain)?;
         Ok(history.get_seats(history.known().len()).clone())
+    }
+
+    /// Returns the seats of `chain` without the last changes that are not known to be in effect, which the
+    /// operators may have abandoned. It omits 3 at most, because those keys and 3 faulty members are no quorum.
+    pub fn get_fixed_seats(&self, chain: ChainId) -> Result<Arc<Seats>, CertificateError> {
+        let history = self.lock_history(chain)?;
+        let min_count = history.known().len().saturating_sub(MAX_FAULTY_COUNT);
+        Ok((history.get_seats(history.count_fixed().max(min_count))).clone())
     }
 
     /// Tells whether the change `id` of `chain` is known or a candidate.

@@ -177,8 +177,7 @@ impl FenceVote {
 impl Fence {
     /// Rule FENCE-3: returns a height that no block had exceeded when `request` was made.
     ///
-    /// Only the newest known key of a seat counts. A fence is about the present, so it has no
-    /// transition in which a replaced key may sign.
+    /// A fence is about the present, so a key no longer counts once its replacement is known to be in effect.
     pub fn verify(
         &self,
         committees: &CommitteeTracker,
@@ -190,7 +189,7 @@ impl Fence {
         );
         // The certificate may show a key change, so it comes first.
         let header = self.block.proof.verify_tip(committees, chain)?;
-        let (seats, block_view) = (committees.get_newest_seats(chain)?, header.context.view);
+        let (seats, block_view) = (committees.get_fixed_seats(chain)?, header.context.view);
         let mut previous_index = None;
         for &(signer_index, vote) in &self.block.votes {
             let key = (seats.members.get(usize::from(signer_index)))

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use futures::future::join_all;
 use shardnote_api::{ApiError, GatewayClient};
 use shardnote_gateway::GatewayRole;
+use shardnote_ledger::testing::TestLedger;
 use shardnote_protocol::chain::ChainId;
 use shardnote_protocol::encoding::get_encoded_size;
 use shardnote_protocol::fence::{Fence, FenceError, FenceRequest};
@@ -178,13 +179,8 @@ async fn a_wallet_that_lacks_a_key_change_verifies_the_fence() {
     }
 }
 
-/// Known issue: a fence has exactly 7 votes, and its request does not say which keys the wallet knows.
-///
-/// Trigger: A wallet's network file has a key change that the nodes and the gateway have not applied.
-/// Effect: The wallet refuses each fence with a vote of that seat, and is stale if all gateways send one.
-/// Severity: Failure.
+/// The wallet's network file has a key change that the nodes and the gateway have not applied.
 #[tokio::test]
-#[should_panic(expected = "InvalidSignature { signer_index: 0 }")]
 async fn a_wallet_with_an_abandoned_key_change_verifies_the_fence() {
     let mut network = MockNetwork::start();
     network.run_epochs(2);
@@ -194,6 +190,24 @@ async fn a_wallet_with_an_abandoned_key_change_verifies_the_fence() {
     for _ in 0..100 {
         let fence = wait_for_fence(&network, &gateway.client).await;
         fence.verify(&committees, &REQUEST).unwrap();
+    }
+}
+
+/// Whoever has the replaced keys can also withhold the certificates that name their changes.
+#[test]
+fn a_fence_has_at_most_three_keys_that_the_network_file_replaces() {
+    let mut ledger = TestLedger::new(TestNetwork::new(1, 2, 1));
+    ledger.advance_epoch(&[]);
+    let header = &ledger.chains[&SHARD_CHAIN].state.header;
+    let fence = (ledger.network).build_fence(&REQUEST.nonce, header.context.view, header);
+    let mut signers = ledger.network.clone();
+    for index in 0..4 {
+        signers.replace_key(SHARD_CHAIN, index, [index + 1; 32]);
+        let expected = match index {
+            0..3 => Ok(header.height),
+            _ => Err(FenceError::InvalidSignature { signer_index: 0 }),
+        };
+        assert_eq!(fence.verify(&signers.create_tracker(), &REQUEST), expected);
     }
 }
 
