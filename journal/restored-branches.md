@@ -7,7 +7,7 @@ first view 2^40. A third one, from the original branch, even has lower views tha
 
 | Option | Verdict |
 |---|---|
-| Derive the first view from the time | Views would stay a total order for every verifier. But 2^24 first views must last for decades, so two restores within a minute still collide, one wrong clock uses them up, and the limit of 2,048 steps for each record is a ledger rule. Networks that 0.4.0 has restored twice would need the next option anyway |
+| Derive the first view from the time, as a multiple of 2^40 | Views would stay a total order for every verifier. But 2^24 first views must last for decades, so two restores within a minute still collide, one wrong clock uses them up, and the limit of 2,048 steps for each record is a ledger rule. Networks that 0.4.0 has restored twice would need the next option anyway |
 | Follow any certified branch with another record | A gateway that still has the abandoned branch would switch the backup back and forth |
 | **Another record's digest, and the later timestamp** | Built. The old nodes are stopped before a restore, so every block after the record's own is later than the abandoned ones |
 
@@ -17,6 +17,24 @@ first extends it. So the backup remembers the digests of the undone records, and
 A seeded test of restores from any earlier state, beside a stale source, found two more faults of the first version. A source's tip counted as reached once
 a stale source had supplied as many blocks, so an offer is now dropped unverified only if it is also older than the stored tip. And a restore can continue
 a branch that an earlier one has undone, so the digests are forgotten whenever the record changes.
+
+### First views from the clock
+
+Digests and timestamps repaired the backup and the audit. Testers then found the same comparison of views in fences, serving processes, a node's start,
+a wallet's restore and a shard's mint, and a consensus certificate has no header whose record could be compared. So we returned to the first option. Its
+objections all came from keeping multiples of 2^40, which served only to keep leaders from reaching a valid first view. Voters now refuse such a block
+directly, and a first view is 256 times the Unix time in milliseconds.
+
+| Concern | Answer |
+|---|---|
+| Two restores in quick succession | No chain has 256 views in a millisecond, so the later record abandons every earlier view |
+| Records of 0.4.0 | They remain valid. Their first views are small multiples of 2^40, and the clock is at 419 of those |
+| Integer limits | The limit of 2^51 views for one record lasts until 2248. Views stay exact in JSON numbers and in SQLite |
+| Leaders | The rotation takes the view modulo 10, and may start anywhere |
+| A wrong clock, or a proposer or node that lies | Signers refuse a view that is 60 s off, and the proposer ignores a claimed signature that is 30 s ahead. So only restores within about 2 minutes of each other can still be misordered, and then the digests and timestamps apply |
+
+Comparing only digests was rejected as the whole fix: an undone branch with a further record looks like a descendant of the accepted one. A citing chain
+does that comparison too, for networks that 0.4.0 has restored twice.
 
 ## A settled payment whose seal is lost
 
@@ -55,3 +73,10 @@ the payer a fee, and the payee nothing beyond what the loss of the last 3 s cost
 |---|---|
 | A `refund_timeout` of at most 5 epochs | It is fixed at genesis, and every outage of 5 s would refund transfers |
 | The root announces its return, and decides only once backups have that block | A new block version, every outage lasts 5 s longer, and the ledger cannot know that a backup is current |
+
+A third look confirmed the argument. The lost seal is always from the last increment's interval, so it lies inside the documented loss of 10 s, and
+no money is created or destroyed. Shorter increments during an outage do not help: a root may accept a batch that is 10 epochs old, so a cut that waits for
+that decision is over 10 s old at any interval.
+
+A seal that cites a shard's block through a descendant has the same conflict. A record must keep that descendant, whose batch only the next seal decides.
+If every seal does that, no cut but an ever older one has all its seals (`a_restore_point_has_no_unsealed_batch_if_seals_cite_descendants`).

@@ -16,7 +16,7 @@ use shardnote_protocol::{
     key_change::count_changes,
     note::Nullifier,
     pruning::Pruner,
-    recovery::{FIRST_VIEW_STEP, RecoveryRecord, SignedRecord, Source, UnknownCause},
+    recovery::{RecoveryRecord, SignedRecord, Source, UnknownCause},
     testing::{TestNetwork, generate_output},
     transaction::{Authorization, ClearDebit, Effects, ProofBytes, Transaction},
 };
@@ -25,6 +25,9 @@ use crate::{
     BlockBuilder, ChainState, ExecutedBlock, LedgerError, MemoryState, create_genesis_block,
     read_account,
 };
+
+/// The first views of release 0.4.0 are multiples of this.
+pub const FIRST_VIEW_STEP: u64 = 1 << 40;
 
 /// One finalized chain.
 #[derive(Clone, Debug)]

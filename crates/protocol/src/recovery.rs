@@ -5,6 +5,7 @@
 
 mod acceptance;
 mod branches;
+mod first_view;
 
 use std::{fmt, ops::Range};
 
@@ -19,11 +20,9 @@ use crate::{
     header::{BlockVersion, Header},
 };
 pub use acceptance::{Acceptance, list_citing_chains};
+pub use first_view::select_first_view;
+use first_view::{MAX_ABANDONED_VIEW_COUNT, MIN_ABANDONED_VIEW_COUNT};
 
-/// Every first view is a multiple of this. Consensus needs 348 years for it at 100 views a second.
-pub const FIRST_VIEW_STEP: u64 = 1 << 40;
-/// The most views that one record abandons, so that no record can use up all later first views.
-pub const MAX_ABANDONED_VIEW_COUNT: u64 = FIRST_VIEW_STEP << 11;
 /// Bounds the abandoned ranges, which every later header holds, and the unknown sources of a record.
 pub const MAX_RECORD_LIST_SIZE: usize = 1024;
 
@@ -150,6 +149,14 @@ pub enum RecordError {
         "RESTART-1: an accepted record of chain={chain} excludes the certificate of view={view}"
     )]
     AbandonedView { chain: ChainId, view: u64 },
+    #[error(
+        "RESTART-4: first_view={first_view} is not between min_view={min_view} and max_view={max_view}, so the clocks of proposer and signer differ, or a release before 0.5.0 wrote the proposal. Propose again"
+    )]
+    MisdatedFirstView {
+        first_view: u64,
+        min_view: u64,
+        max_view: u64,
+    },
 }
 
 impl UnknownCause {
@@ -223,11 +230,10 @@ impl RecoveryRecord {
         })
     }
 
-    /// No leader can reach a valid first view, so only signers can put a record in a block.
+    /// Checks the distance from the base to the first view, and the sizes of the lists.
     pub fn check_format(&self) -> Result<(), RecordError> {
-        let is_valid = self.base_view() < self.first_view()
-            && self.first_view() - self.base_view() <= MAX_ABANDONED_VIEW_COUNT
-            && self.first_view().is_multiple_of(FIRST_VIEW_STEP)
+        let view_count = self.first_view().saturating_sub(self.base_view());
+        let is_valid = (MIN_ABANDONED_VIEW_COUNT..=MAX_ABANDONED_VIEW_COUNT).contains(&view_count)
             && self.abandoned_views.len().max(self.unknown_sources.len()) <= MAX_RECORD_LIST_SIZE
             && self.inherited_records.len() <= MAX_RECORD_LIST_SIZE;
         let chain = self.chain;
@@ -253,6 +259,13 @@ impl RecordSummary {
 
     pub fn abandons_view(&self, view: u64) -> bool {
         (self.abandoned_views.iter()).any(|views| views.contains(&view))
+    }
+
+    /// Tells whether the last record of `header` is another one with the same first view, as two restores
+    /// by release 0.4.0 can have. No branch has both (rule RESTART-4).
+    pub fn has_rival_in(&self, header: &Header) -> bool {
+        (header.last_record())
+            .is_some_and(|other| other != self && other.first_view() == self.first_view())
     }
 }
 
@@ -288,7 +301,9 @@ impl CitedBranch {
     pub fn check_proof(&self, proof: &HeaderProof) -> Result<(), RecordError> {
         let (chain, view) = (self.chain, proof.certificate.view);
         let is_refused = |record: &RecordSummary| {
-            record.abandons_view(view) || chain == ChainId::Root && view < record.first_view()
+            record.abandons_view(view)
+                || chain == ChainId::Root && view < record.first_view()
+                || record.has_rival_in(proof.descendants.last().unwrap_or(&proof.header))
         };
         if self.accepted_record.as_ref().is_some_and(is_refused) {
             return Err(RecordError::AbandonedView { chain, view });

@@ -54,6 +54,9 @@ pub trait Endpoints {
     ) -> impl Future<Output = Result<Vec<Segment<Block>>, ApiError>>;
 
     fn sleep_one_epoch(&self) -> impl Future<Output = ()>;
+
+    /// Returns the Unix time.
+    fn get_time_ms(&self) -> u64;
 }
 
 /// Runs the steps of a recovery.

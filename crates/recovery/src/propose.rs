@@ -16,8 +16,8 @@ use shardnote_protocol::{
     genesis::{QUORUM_SIZE, WEAK_QUORUM_SIZE},
     header::Header,
     recovery::{
-        FIRST_VIEW_STEP, MAX_ABANDONED_VIEW_COUNT, RecordError, RecordSummary, RecoveryRecord,
-        SignedRecord, Source, UnknownCause, list_citing_chains,
+        RecordError, RecordSummary, RecoveryRecord, SignedRecord, Source, UnknownCause,
+        list_citing_chains, select_first_view,
     },
 };
 
@@ -105,10 +105,9 @@ impl<E: Endpoints> Coordinator<'_, E> {
         let accepted_views = (cited_branches.iter())
             .filter_map(|(_, branch)| Some(branch.accepted_record.as_ref()?.first_view()));
         let signed_views = (statuses.list_answers())
-            .filter_map(|(_, status)| Some(status.signed_record.as_ref()?.first_view))
-            .filter(|view| *view < base_view.saturating_add(MAX_ABANDONED_VIEW_COUNT / 2));
-        let last_view = accepted_views.chain(signed_views).fold(base_view, u64::max);
-        let first_view = (last_view / FIRST_VIEW_STEP + 1).saturating_mul(FIRST_VIEW_STEP);
+            .filter_map(|(_, status)| Some(status.signed_record.as_ref()?.first_view));
+        let last_view = accepted_views.fold(base_view, u64::max);
+        let first_view = select_first_view(last_view, signed_views, self.endpoints.get_time_ms());
 
         let earlier_views = base
             .last_record()

@@ -8,6 +8,7 @@ use shardnote_api::{
     recovery::{RecoveryRequest, RecoveryResponse},
 };
 use shardnote_backup::FrameSource;
+use shardnote_command::get_unix_time_ms;
 use shardnote_protocol::{
     block::Block, certificate::Segment, chain::ChainId, committee_tracker::CommitteeTracker,
     network::Network, recovery::Source,
@@ -146,5 +147,9 @@ impl Endpoints for NetworkEndpoints {
 
     async fn sleep_one_epoch(&self) {
         tokio::time::sleep(self.epoch).await;
+    }
+
+    fn get_time_ms(&self) -> u64 {
+        get_unix_time_ms()
     }
 }

@@ -1,10 +1,10 @@
 //! Rule RESTART-1: what a ledger accepts before and after a recovery record.
 
-use shardnote_ledger::{execute_block, execute_pruned_block};
+use shardnote_ledger::{execute_block, execute_pruned_block, testing::FIRST_VIEW_STEP};
 use shardnote_protocol::{
     block::{Block, Body},
     fence::{FenceError, FenceRequest},
-    recovery::{Acceptance, FIRST_VIEW_STEP, SignedRecord},
+    recovery::{Acceptance, SignedRecord},
 };
 
 use super::*;
@@ -463,14 +463,8 @@ fn a_fence_vote_counts_only_for_the_branch_of_its_record() {
     );
 }
 
-/// A cited certificate is compared with an accepted record only by its view (rule RESTART-4).
-///
-/// Trigger: Two restores have used the same first view, and a Byzantine node of a shard or its zone replays a seal of
-/// the undone branch.
-/// Effect: The shard can mint that seal, and with it the undone receipts.
-/// Severity: Loss.
+/// Rule RESTART-4, for two restores with the same first view, as release 0.4.0 made them.
 #[test]
-#[should_panic(expected = "the shard has minted a seal of the undone branch")]
 fn a_mint_of_a_branch_that_a_second_restore_has_undone_is_invalid() {
     let [mut undone, mut current] = [1, 2].map(|nonce| {
         let mut ledger = create_running_ledger();
@@ -484,4 +478,26 @@ fn a_mint_of_a_branch_that_a_second_restore_has_undone_is_invalid() {
         result.is_err(),
         "the shard has minted a seal of the undone branch"
     );
+}
+
+#[test]
+fn a_report_of_a_branch_that_a_second_restore_has_undone_is_invalid() {
+    for (chain, citing_chain) in [(SHARD_CHAIN, ZONE_CHAIN), (ZONE_CHAIN, ChainId::Root)] {
+        let [mut undone, mut current] = [1, 2].map(|nonce| {
+            let mut ledger = create_running_ledger();
+            let mut record = ledger.create_record(chain, 1).record;
+            record.nonces[0] = nonce;
+            let signed = ledger.network.sign_record(record);
+            ledger.accept_record(citing_chain, &signed).unwrap();
+            ledger.apply_record(&signed.record).unwrap();
+            ledger
+        });
+        let [undone_block, block] =
+            [&mut undone, &mut current].map(|ledger| extend_chain(ledger, chain));
+        assert_breaks_rule(
+            cite_block(&mut current, citing_chain, &undone_block),
+            "RESTART-1",
+        );
+        cite_block(&mut current, citing_chain, &block).unwrap();
+    }
 }

@@ -73,7 +73,16 @@ pub(super) async fn decide_notarize_vote(
     if let Err(error) = &approvals {
         tracing::warn!(proposed.leader_index, %error, "refused a proposed configuration");
     }
-    let may_vote = is_valid && is_current && signers.is_ok() && approvals.is_ok();
+    // Rule RESTART-1: only the signers of a record certify its block, and they do so outside consensus.
+    let has_own_record = matches!(block.header.recovery_entry(), Some(RecoveryEntry::Own(_)));
+    if has_own_record {
+        tracing::warn!(
+            proposed.leader_index,
+            "RESTART-1: refused a proposal that applies a record"
+        );
+    }
+    let may_vote =
+        is_valid && is_current && !has_own_record && signers.is_ok() && approvals.is_ok();
     if may_vote {
         // Rule CONFIG-4. Members that vote to finalize a block cannot end its view, so the others must
         // be able to execute it.

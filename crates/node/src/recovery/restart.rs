@@ -408,6 +408,15 @@ impl<E: Runtime> Recovery<E> {
             return Err(Refusal::StaleRecord);
         }
         self.build_record_block(&proposal).await?;
+        record.check_first_view(
+            promise.map_or(0, |promise| promise.first_view),
+            if replica.log.has_lost_votes() {
+                self.start_ms
+            } else {
+                0
+            },
+            get_time_ms(&self.context),
+        )?;
         let damage = (Source::Node { chain, index }, UnknownCause::Damaged);
         if get_claimed_height(replica).is_none_or(|height| height > record.base_height)
             && !record.unknown_sources.contains(&damage)

@@ -225,9 +225,8 @@ impl<E: Runtime> Recovery<E> {
     /// has rightly forgotten its votes there, although their views can be higher.
     fn is_undone(&self, header: &Header) -> bool {
         let head = &self.replica.chain.head().state.header;
-        let is_rival = (head.last_record().zip(header.last_record()))
-            .is_some_and(|(own, other)| own != other && own.first_view() == other.first_view());
-        is_rival || head.replaces_branch(header, false, get_time_ms(&self.context))
+        (head.last_record()).is_some_and(|record| record.has_rival_in(header))
+            || head.replaces_branch(header, false, get_time_ms(&self.context))
     }
 
     /// Returns whether `proof` is valid, and not on an undone branch.

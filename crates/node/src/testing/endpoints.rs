@@ -121,4 +121,8 @@ impl Endpoints for ClusterEndpoints {
     async fn sleep_one_epoch(&self) {
         self.context.sleep(self.epoch).await;
     }
+
+    fn get_time_ms(&self) -> u64 {
+        crate::runtime::get_time_ms(&self.context)
+    }
 }

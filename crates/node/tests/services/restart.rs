@@ -19,7 +19,7 @@ use shardnote_protocol::{
     committee_tracker::CommitteeTracker,
     header::Header,
     recovery::{
-        Acceptance, FIRST_VIEW_STEP, RecordError, SignedRecord, Source,
+        Acceptance, RecordError, SignedRecord, Source,
         UnknownCause::{self, Damaged, Empty, LostLog, Silent},
     },
     signature::SigningKey,
@@ -420,7 +420,7 @@ fn each_tier_recovers_twice_from_one_store_with_three_nodes_down() {
                 let proposal = Operators::new(network)
                     .recover_chain(network, chain, &[LostLog, Silent])
                     .await;
-                assert_eq!(proposal.record.first_view(), nonce * FIRST_VIEW_STEP);
+                assert_eq!(proposal.record.abandoned_views.len() as u64, nonce);
                 if chain != SHARD || nonce == 2 {
                     network.start_seats(chain, 7..10).await;
                     running_count = 10;
@@ -607,14 +607,15 @@ fn a_chain_stays_stopped_without_a_copy_of_a_cited_block() {
                 matches!(&result, Err(RecoveryError::Unacceptable { cause, .. }) if is_omitted(cause)),
                 "{result:?}"
             );
-            let request = RecoveryRequest::VoteForRecord(Box::new(early), Acceptance::default());
+            let request =
+                RecoveryRequest::VoteForRecord(Box::new(early.clone()), Acceptance::default());
             operators
                 .assert_refusal(chain, 0, request, "do not show an acceptance")
                 .await;
 
             operators.endpoints.gateways = vec![Some(history.clone())];
             let proposal = operators.recover_chain(network, chain, &[LostLog]).await;
-            assert_eq!(proposal.record.first_view(), 2 * FIRST_VIEW_STEP);
+            assert!(proposal.record.first_view() > early.record.first_view());
             network
                 .assert_continues_after(&history.head().unwrap(), 1)
                 .await;
@@ -1216,11 +1217,11 @@ fn a_recovery_of_the_root_voids_the_approvals_of_a_configuration() {
             .assert_refusal(ChainId::Root, 0, request, "CONFIG-1")
             .await;
         let request = RecoveryRequest::RecordConfiguration(Box::new(new));
-        operators
-            .endpoints
-            .call_node(ChainId::Root, 0, request)
-            .await
-            .unwrap();
+        // Like the command, because the heartbeats of an idle root can skip a leader for ever.
+        for index in 0..10 {
+            let response = (operators.endpoints).call_node(ChainId::Root, index, request.clone());
+            assert_eq!(response.await, Ok(RecoveryResponse::Done));
+        }
         let is_recorded = |n: &Network| n.get_header(ChainId::Root).configuration_number() == 1;
         network.wait_until(60_000, is_recorded).await;
     });
@@ -1469,11 +1470,11 @@ fn a_gateway_with_an_undone_branch_makes_no_restarted_node_lose_its_log() {
         network.lose_all_logs(SHARD).await;
         network.sleep(3000).await;
         let operators = Operators::new(network);
-        (operators.recover_chain(network, SHARD, &UnknownCause::ALL)).await;
+        let proposal = (operators.recover_chain(network, SHARD, &UnknownCause::ALL)).await;
         let has_resumed = |network: &Network| {
             list_peers(SHARD)
                 .all(|peer| network.cluster.nodes[&peer].chain.phase() == Phase::Voting)
-                && network.get_header(SHARD).context.view > FIRST_VIEW_STEP + 10
+                && network.get_header(SHARD).context.view > proposal.record.first_view() + 10
         };
         network.wait_until(30_000, has_resumed).await;
 
@@ -1507,5 +1508,110 @@ fn a_gateway_with_an_undone_branch_makes_no_restarted_node_lose_its_log() {
             network.get_header(SHARD).height > height + 3,
             "the shard has halted"
         );
+    });
+}
+
+/// Rule RESTART-4. The second restore knows neither the first one nor the recovery after it.
+#[test]
+fn a_restore_abandons_every_view_of_the_branches_that_it_undoes() {
+    run_standard_network(&ALL_CHAINS, async |network| {
+        let links = [[SHARD, ZONE], [ZONE, ChainId::Root]];
+        for chains in links {
+            network.set_chain_links(chains, None).await;
+        }
+        network.sleep(2000).await;
+        let backups = Vec::from(ALL_CHAINS.map(|chain| (chain, network.copy_data(chain, 0))));
+        for chains in links {
+            network.set_chain_links(chains, Some(DEFAULT_LINK)).await;
+        }
+        let mut undone_headers = Vec::<Header>::new();
+        for restore_index in 0..2 {
+            network.lose_blocks_after(backups.clone()).await;
+            let operators = Operators::new(network);
+            let (mut records, mut proposals) = (Vec::new(), Vec::new());
+            for chain in [ChainId::Root, ZONE, SHARD] {
+                let coordinator = operators.coordinator();
+                let proposal = coordinator.propose_record(chain, records.first().cloned());
+                let proposal = proposal.await.unwrap();
+                let result = operators.sign_record(network, &proposal, 0..7, &[LostLog]);
+                result.await.unwrap();
+                records.push(operators.collect_approvals(&proposal).await);
+                proposals.push(proposal);
+            }
+            let coordinator = operators.coordinator();
+            let result = coordinator.apply_record(&proposals[0], records.split_off(1));
+            result.await.unwrap();
+            for proposal in &proposals[1..] {
+                operators.apply_record(proposal).await.unwrap();
+            }
+            let saved = network.get_header(SHARD);
+            network.assert_continues_after(&saved, 0).await;
+            for undone in &undone_headers {
+                let (chain, view) = (undone.chain, undone.context.view);
+                assert!(
+                    network.get_header(chain).abandons_view(view),
+                    "the restore of chain={chain} has not abandoned view={view}"
+                );
+            }
+            if restore_index == 0 {
+                undone_headers.extend(ALL_CHAINS.map(|chain| network.get_header(chain)));
+                let saved = network.lose_all_logs(SHARD).await;
+                (Operators::new(network).recover_chain(network, SHARD, &[LostLog])).await;
+                network.assert_continues_after(&saved, 1).await;
+                undone_headers.push(network.get_header(SHARD));
+            }
+        }
+    });
+}
+
+/// Seats 0 to 3 cannot store a signature, so the record needs one of them again.
+#[test]
+fn a_node_with_a_full_disk_signs_a_record_only_once_it_has_space() {
+    run_standard_network(&ALL_CHAINS, async |network| {
+        let saved = network.lose_all_logs(SHARD).await;
+        let operators = Operators::new(network);
+        let proposal = operators.propose_record(SHARD).await.unwrap();
+        let set_free_space = |network: &Network, has_free_space| {
+            for peer in select_peers(SHARD, 0..4) {
+                let disk = &network.cluster.disks[&peer];
+                disk.has_free_space.store(has_free_space, Ordering::Relaxed);
+            }
+        };
+        set_free_space(network, false);
+        let request = operators.authorize_record(network, &proposal, 0).await;
+        (operators.assert_refusal(SHARD, 0, request, "its disk is full")).await;
+        let result = operators.sign_record(network, &proposal, 4..10, &[LostLog]);
+        result.await.unwrap();
+        let result = operators.apply_record(&proposal).await;
+        let is_unsigned = matches!(result, Err(RecoveryError::TooFewSigners { .. }));
+        assert!(is_unsigned, "{result:?}");
+        set_free_space(network, true);
+        let result = operators.sign_record(network, &proposal, 0..1, &[LostLog]);
+        result.await.unwrap();
+        operators.apply_record(&proposal).await.unwrap();
+        network.assert_continues_after(&saved, 0).await;
+    });
+}
+
+/// Rule RESTART-4. An early first view could be that of an undone branch, and a late one that of the next restore.
+#[test]
+fn a_node_signs_no_first_view_that_is_far_from_its_clock() {
+    run_standard_network(&ALL_CHAINS, async |network| {
+        let saved = network.lose_all_logs(SHARD).await;
+        let operators = Operators::new(network);
+        let proposal = operators.propose_record(SHARD).await.unwrap();
+        let (first_view, two_minutes) = (proposal.record.first_view(), 120_000 * 256);
+        for view in [1 << 40, first_view - two_minutes, first_view + two_minutes] {
+            let mut misdated = proposal.clone();
+            misdated.record.abandoned_views[0].end = view;
+            let request = operators.authorize_record(network, &misdated, 0).await;
+            (operators.assert_refusal(SHARD, 0, request, "RESTART-4")).await;
+        }
+        // Operators may take long to pass a proposal on.
+        network.sleep(70_000).await;
+        let result = operators.sign_record(network, &proposal, 0..7, &[LostLog]);
+        result.await.unwrap();
+        operators.apply_record(&proposal).await.unwrap();
+        network.assert_continues_after(&saved, 0).await;
     });
 }

@@ -1,7 +1,7 @@
 //! Rule RESTART-4: which of two certified branches of a chain is the current one.
 //!
-//! Nodes that are restored from a backup know no later record, so two restores can use the same first
-//! view, and neither record then abandons the other's views. Only the timestamps order such branches.
+//! Release 0.4.0 did not derive first views from the clock, so two of its restores can have the same one,
+//! and neither record then abandons the other's views. Only the timestamps order such branches.
 
 use crate::header::Header;
 

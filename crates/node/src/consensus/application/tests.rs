@@ -257,6 +257,24 @@ fn notarizes_a_configuration_only_with_seven_approvals_and_never_a_rival_of_a_kn
     });
 }
 
+/// Rule RESTART-1. The ledger cannot tell a leader's block from one that a record's signers have built.
+#[test]
+fn notarizes_no_block_that_applies_a_record() {
+    run_test(async |fixture| {
+        let voter = fixture.start_chain_voter(ChainId::Root);
+        let mut record_ledger = fixture.ledger.clone();
+        let record = record_ledger.create_record(ChainId::Root, 1).record;
+        record_ledger.apply_record(&record).unwrap();
+        let record_block = record_ledger.chains[&ChainId::Root].blocks.last().unwrap();
+        let executed = fixture.ledger.build_block(ChainId::Root, |_| Ok(()));
+        let (replica, pending) = (&voter.replica, &voter.pending);
+        for (block, is_expected) in [(record_block, false), (&executed.unwrap().block, true)] {
+            let may_vote = decide_notarize_vote(&fixture.context, replica, pending, block, true);
+            assert_eq!(may_vote.await, is_expected);
+        }
+    });
+}
+
 /// Rule CONFIG-4.
 #[test]
 fn a_zone_gives_no_verdict_on_a_configuration_that_it_does_not_know() {
