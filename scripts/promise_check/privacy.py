@@ -1,9 +1,10 @@
 """Searches the files of all nodes and gateways for private values."""
 
+import itertools
 import os
 import re
 import sys
-from collections import ChainMap, defaultdict
+from collections import defaultdict
 from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 from pathlib import Path
@@ -16,6 +17,7 @@ from .scenario import Scenario
 BECH32_ALPHABET = "qpzry9x8gf2tvdw0s3jn54khce6mua7l"
 PREFIX_SIZE = 8
 PATH_GROUP_COUNT = 64
+BINARY_AMOUNT_SIZE = 8
 
 
 def list_amount_patterns(amount: int) -> list[bytes]:
@@ -33,9 +35,9 @@ def list_address_patterns(address: str) -> list[bytes]:
     return [characters[24:56].encode(), *slices, *(part.hex().encode() for part in slices)]
 
 
-def find_patterns(paths: list[Path], patterns: set[bytes]) -> dict[bytes, Path]:
-    """Returns each found pattern, of at least PREFIX_SIZE bytes, with a file that contains it."""
-    path_by_pattern: dict[bytes, Path] = {}
+def find_patterns(paths: list[Path], patterns: set[bytes]) -> list[tuple[bytes, Path]]:
+    """Returns each found pattern, of at least PREFIX_SIZE bytes, with each file that contains it."""
+    matches: list[tuple[bytes, Path]] = []
     patterns_by_prefix = defaultdict(list)
     for pattern in patterns:
         patterns_by_prefix[int.from_bytes(pattern[:PREFIX_SIZE], sys.byteorder)].append(pattern)
@@ -47,8 +49,18 @@ def find_patterns(paths: list[Path], patterns: set[bytes]) -> dict[bytes, Path]:
             end = offset + (len(contents) - offset) // PREFIX_SIZE * PREFIX_SIZE
             found_prefixes |= prefixes.intersection(memoryview(contents)[offset:end].cast("Q"))
         for prefix in found_prefixes:
-            path_by_pattern |= {row: path for row in patterns_by_prefix[prefix] if row in contents}
-    return path_by_pattern
+            matches += [(row, path) for row in patterns_by_prefix[prefix] if row in contents]
+    return matches
+
+
+def is_checksum_match(pattern: bytes, paths: list[Path]) -> bool:
+    """Tells whether a binary amount is only in one copy of blocks that every node of a chain stores.
+
+    Each copy has its own salted checksums beside zeros, and 31 bits match one of those by chance.
+    """
+    is_binary_amount = len(pattern) == BINARY_AMOUNT_SIZE and bytes(4) in (pattern[:4], pattern[4:])
+    has_blocks = paths[0].suffix == ".wal" or bool({"history", "root-blocks"} & {*paths[0].parts})
+    return is_binary_amount and has_blocks and len(paths) == 1
 
 
 def check_privacy(scenario: Scenario) -> Cases:
@@ -77,7 +89,14 @@ def check_privacy(scenario: Scenario) -> Cases:
     path_groups = [paths[index::PATH_GROUP_COUNT] for index in range(PATH_GROUP_COUNT)]
     with ProcessPoolExecutor(len(os.sched_getaffinity(0))) as executor:
         search = partial(find_patterns, patterns=patterns | {public_pattern})
-        path_by_pattern = dict(ChainMap(*executor.map(search, path_groups)))
+        paths_by_pattern = defaultdict(list)
+        for pattern, path in itertools.chain.from_iterable(executor.map(search, path_groups)):
+            paths_by_pattern[pattern].append(path)
+    path_by_pattern = {
+        pattern: found_paths[0]
+        for pattern, found_paths in paths_by_pattern.items()
+        if not is_checksum_match(pattern, found_paths)
+    }
     for pattern in patterns:
         yield (
             f"{path_by_pattern[pattern]} holds {pattern!r}" if pattern in path_by_pattern else None
