@@ -84,12 +84,13 @@ Found by a model that tested the clients. With 3 of 5 gateways, `send` worked, a
 
 A first version also limited the scan to one hour, which refused a quiet ledger for no gain.
 
-**Limit.** A day at the expected volume has 1.8 GB. A payroll scans that too, and ends the scan if a repeated sync succeeds. Every other command can run on a phone,
+**Limit.** A day at the expected volume has 1.8 GB. A payroll or a sweep scans that too, and ends the scan if a repeated sync succeeds. Every other command can run on a phone,
 and still fails after 128 MiB. Planning without a sync was rejected: the head
 would prevent a double payment, but the plan would call wages due that another device has paid.
 
 **Tests.** `payroll_through_one_gateway_knows_new_income_and_other_devices`, `payroll_needs_one_gateway_a_day_after_the_last_sync`.
 `payroll_needs_one_gateway_after_much_traffic` was an expected failure, and `long_scan_of_a_payroll_ends_when_the_operators_return` covers the repeated sync.
+`sweep_needs_one_gateway_after_much_traffic` was one too. `chosen_id_needs_one_gateway_after_much_traffic` still is: a customer at a counter would wait for gigabytes.
 
 **Cost.** That download, only while operators are missing.
 

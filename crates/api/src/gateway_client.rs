@@ -26,8 +26,8 @@ use crate::proto::{
 };
 use crate::transport::{decode_message, decode_response, decode_segments, submit_in_chunks};
 use crate::{
-    ApiError, ChainTip, FollowEvent, MAX_WAIT, ResponseStream, SegmentStream, SubmitResult,
-    Transport,
+    ApiError, ChainTip, FollowEvent, MAX_WAIT, ResponseStream, SegmentStream, SpendPrefix,
+    SpendPrefixesRequest, SubmitResult, Transport,
 };
 
 /// The largest proving key that a client downloads.
@@ -313,6 +313,15 @@ impl GatewayClient {
         const METHOD: &str = "/shardnote.v1.Gateway/GetLocalBatches";
         let call = self.call_with_payload(METHOD, request, Duration::ZERO);
         self.complete_response(call.await?).await
+    }
+
+    /// Returns the unverified prefixes of recent blocks, or `None` if those are too old or too large.
+    pub async fn get_spend_prefixes(
+        &self,
+        request: &SpendPrefixesRequest,
+    ) -> Result<Option<Vec<SpendPrefix>>, ApiError> {
+        const METHOD: &str = "/shardnote.v1.Gateway/GetSpendPrefixes";
+        (self.call_with_payload(METHOD, request, Duration::ZERO)).await
     }
 
     /// Returns an unverified read fence. The gateway holds the call while it collects votes.

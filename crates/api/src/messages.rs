@@ -2,9 +2,10 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
-use shardnote_protocol::chain::ChainId;
+use shardnote_protocol::chain::{ChainId, ShardId};
 use shardnote_protocol::compact::NetworkStatus;
 use shardnote_protocol::encoding::encode;
+use shardnote_protocol::note::Nullifier;
 use shardnote_protocol::spend_context::{DecidedBatch, SavedTransaction};
 use shardnote_protocol::version::Release;
 
@@ -157,6 +158,22 @@ impl ChainTip {
 pub struct FrameRequest {
     pub chain: ChainId,
     pub heights: std::ops::Range<u64>,
+}
+
+/// The argument of `GetSpendPrefixes`.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SpendPrefixesRequest {
+    pub shard: ShardId,
+    pub heights: std::ops::Range<u64>,
+}
+
+/// The first bytes of the first nullifier of a transaction.
+pub type SpendPrefix = [u8; 3];
+
+/// Returns the prefix of a transaction whose first input has `nullifier`.
+pub fn get_spend_prefix(nullifier: Nullifier) -> SpendPrefix {
+    let [first, second, third, ..] = nullifier.0.to_bytes();
+    [first, second, third]
 }
 
 impl Payload {

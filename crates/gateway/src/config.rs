@@ -143,8 +143,8 @@ fn get_priority(path: &str) -> Priority {
         ) => Priority::Sync,
         // Opening a cohort needs only a core, and a delay fails all of its waits.
         Some(("Records", "StreamCohortAnswers")) => Priority::Payment,
-        // A first payment waits for its proving key, but the responses are large.
-        Some(("Records", _) | ("Gateway", "GetProvingKey")) => Priority::Wait,
+        // A first payment waits for its proving key, and an invoice for the prefixes, but the responses are large.
+        Some(("Records", _) | ("Gateway", "GetProvingKey" | "GetSpendPrefixes")) => Priority::Wait,
         _ => Priority::Payment,
     }
 }

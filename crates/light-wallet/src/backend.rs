@@ -29,7 +29,7 @@ use shardnote_wallet_core::{
     plan::{DueRequest, Job, PayrollWork, RoundOptions, Step},
     platform::{BoxFuture, Callback},
     setup::UnlockedWallet,
-    store::{Store, SyncState},
+    store::{Store, SyncState, SyncedBlock},
 };
 use tokio::sync::Mutex;
 
@@ -40,6 +40,7 @@ use crate::{
     operators::OperatorPool,
     payroll,
     plan::{self, Holdings},
+    recent_spends::SpendMonitor,
     state::has_undecided_head,
     sync::{MAX_FALLBACK_SCAN_BYTE_COUNT, Synchronizer},
     wait::{PollEnd, WaitOrigins, Waiter},
@@ -72,12 +73,29 @@ pub struct LightBackend {
     origins: WaitOrigins,
     waiter: Mutex<Waiter>,
     fence_schedule: FenceSchedule,
+    spend_monitor: SpendMonitor,
+    /// `None` until a poll of the whole wallet has started.
+    wallet_polls: std::sync::Mutex<Option<WalletPolls>>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct WalletPolls {
+    has_succeeded: bool,
+    /// The first poll that fails after this time uses one gateway instead of the operators.
+    fallback_at: Duration,
 }
 
 /// All followers. They run only while a task polls `events`.
 struct Progress {
     events: ProgressStream,
     last_poll_end: Option<Duration>,
+}
+
+fn ignore_gateway_failure(result: Result<()>) -> Result<()> {
+    match result {
+        Err(error) if error.is_gateway_failure() => Ok(()),
+        result => result,
+    }
 }
 
 impl LightBackend {
@@ -113,6 +131,8 @@ impl LightBackend {
             last_scan_start: Mutex::default(),
             is_polling: AtomicBool::default(),
             registry: FollowerRegistry::default(),
+            spend_monitor: SpendMonitor::default(),
+            wallet_polls: Default::default(),
             new_followers,
             progress: Mutex::new(Progress {
                 events: Box::pin(followers.flatten_unordered(None)),
@@ -233,6 +253,76 @@ impl LightBackend {
             return self.sync_since(self.monotonic_time()).await;
         }
         self.origins.update_cursor(self.pool()).await
+    }
+
+    /// Rule HEAD-10: stores a move in the blocks up to the cursor. It fails if the head may be spent and the
+    /// gateways cannot show by what.
+    async fn look_for_recent_move(&self) -> Result<()> {
+        let (context, monitor) = (self.context(), &self.spend_monitor);
+        let is_chain_polled = self.lock_wallet_polls().is_some();
+        match monitor.check_head(self.pool()).await {
+            Ok(Some(HeadState::Unspent)) => Ok(()),
+            Ok(Some(HeadState::MayBeSpent)) => self.sync_before_spend().await.map(drop),
+            // One sale waits for the older blocks, and the later ones continue from here.
+            Ok(None) => {
+                let block = SyncedBlock::from_cursor(&context.read_cursor().await?);
+                if is_chain_polled {
+                    ignore_gateway_failure(self.sync_before_spend().await.map(drop))?;
+                } else {
+                    // An application that has just been opened is running its first sync.
+                    let (timeout, sync_end) = (self.pool().timeout(), self.last_sync_start.lock());
+                    drop(context.clock.run_with_timeout(timeout, sync_end).await);
+                }
+                monitor.skip_blocks(block);
+                Ok(())
+            }
+            Err(error) => ignore_gateway_failure(Err(error)),
+        }
+    }
+
+    /// Like [`Self::poll_payments`] for any payment. While that fails, one gateway replaces the operators
+    /// at an interval: for a server's first sync, and afterwards to keep the blocks of rule HEAD-10 few.
+    async fn poll_wallet(&self) -> Result<SyncState> {
+        self.lock_wallet_polls().get_or_insert_default();
+        let result = (self
+            .fence_schedule
+            .run_beside(Box::pin(self.poll_payments(None))))
+        .await;
+        let (context, now) = (self.context(), self.monotonic_time());
+        let next_polls = |has_succeeded| WalletPolls {
+            has_succeeded,
+            fallback_at: now + context.get_epoch_duration(SYNC_RETRY_EPOCH_COUNT),
+        };
+        let polls = self.lock_wallet_polls().unwrap_or_default();
+        match result {
+            Err(error) if error.is_gateway_failure() && now >= polls.fallback_at => {
+                *self.lock_wallet_polls() = Some(next_polls(polls.has_succeeded));
+                if polls.has_succeeded || !context.fences().is_polled() {
+                    ignore_gateway_failure(Box::pin(self.check_head(now)).await)?;
+                    return Err(error);
+                }
+                // Without a gateway, a second sync would only delay the report of this failure.
+                self.pool().fetch_checkpoint(None).await?;
+                Box::pin(self.sync_or_scan(u64::MAX)).await
+            }
+            result => result,
+        }
+        .inspect(|_| *self.lock_wallet_polls() = Some(next_polls(true)))
+    }
+
+    /// Rule HEAD-10: scans if a block up to the newest may have spent the head, unless a scan has started
+    /// after `min_start`.
+    async fn check_head(&self, min_start: Duration) -> Result<()> {
+        let checkpoint = self.pool().fetch_checkpoint(None).await?;
+        self.pool().commit_findings(checkpoint, |_| Ok(())).await?;
+        if self.spend_monitor.check_head(self.pool()).await? == Some(HeadState::MayBeSpent) {
+            (self.scan_since(min_start, MAX_FALLBACK_SCAN_BYTE_COUNT)).await?;
+        }
+        Ok(())
+    }
+
+    fn lock_wallet_polls(&self) -> std::sync::MutexGuard<'_, Option<WalletPolls>> {
+        self.wallet_polls.lock().expect("no holder panics")
     }
 
     /// Submits `transaction`, and keeps following it, unless this process does so already.
@@ -420,10 +510,8 @@ impl Backend for LightBackend {
                 false if kind == RequestKind::Standing => self.look_for_move().await,
                 false => Ok(()),
             };
-            match result {
-                Err(error) if error.is_gateway_failure() => Ok(()),
-                result => result,
-            }
+            ignore_gateway_failure(result)?;
+            self.look_for_recent_move().await
         })
     }
 
@@ -434,14 +522,15 @@ impl Backend for LightBackend {
                 return self.sync_before_request().await.map(drop);
             }
             match self.pool().probe_before_request().await? {
-                HeadState::MayBeSpent => self.sync_since(self.monotonic_time()).await,
-                HeadState::Unspent => Ok(()),
+                None => self.sync_since(self.monotonic_time()).await?,
+                Some(block) => self.spend_monitor.skip_blocks(block),
             }
+            Ok(())
         })
     }
 
     fn poll_chain(&self) -> BoxFuture<'_, Result<SyncState>> {
-        Box::pin((self.fence_schedule).run_beside(Box::pin(self.poll_payments(None))))
+        Box::pin(self.poll_wallet())
     }
 
     fn poll_request(&self, request: WatchedRequest) -> BoxFuture<'_, Result<SyncState>> {
@@ -453,6 +542,16 @@ impl Backend for LightBackend {
         let mut waiter = self.waiter.try_lock().ok()?;
         waiter.pause();
         Some(waiter.get_read_time())
+    }
+
+    fn has_unwatched_tag(&self) -> BoxFuture<'_, Result<bool>> {
+        Box::pin(async {
+            let Some(target) = self.waiter.lock().await.get_target() else {
+                return Ok(false);
+            };
+            let read = move |store: &Store| target.has_unwatched_counter(store);
+            self.context().read_store(read).await
+        })
     }
 
     fn poll_transactions(&self) -> BoxFuture<'_, Result<()>> {

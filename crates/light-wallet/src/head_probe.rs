@@ -6,7 +6,10 @@
 
 use futures::{StreamExt, TryStreamExt, stream};
 use shardnote_pir::{Capacity, Lookup, Manifest, Scope};
-use shardnote_wallet_core::{error::Result, store::Store};
+use shardnote_wallet_core::{
+    error::Result,
+    store::{Store, SyncedBlock},
+};
 
 use crate::{
     blocks::BatchSearcher,
@@ -41,16 +44,17 @@ struct Probe {
 impl OperatorPool {
     /// Moves the cursor, unless the device scans or is restoring.
     pub async fn probe_head(&self) -> Result<HeadState> {
-        self.run_probe(0).await
+        Ok((self.run_probe(0).await?).map_or(HeadState::MayBeSpent, |_| HeadState::Unspent))
     }
 
     /// Like [`Self::probe_head`], and makes the next invoice skip the keys that are paid. That causes no
-    /// request, unless all the keys that it has looked up in a series are paid.
-    pub async fn probe_before_request(&self) -> Result<HeadState> {
+    /// request, unless all the keys that it has looked up in a series are paid. Returns the block up to
+    /// which the head is unspent, or `None` for [`HeadState::MayBeSpent`].
+    pub async fn probe_before_request(&self) -> Result<Option<SyncedBlock>> {
         self.run_probe(INVOICE_KEY_COUNT).await
     }
 
-    async fn run_probe(&self, invoice_key_count: usize) -> Result<HeadState> {
+    async fn run_probe(&self, invoice_key_count: usize) -> Result<Option<SyncedBlock>> {
         let read_position = |store: &Store| {
             let position = LightState::read(store)?.position;
             Ok((position, store.read_synced_block()?, store.is_restoring()?))
@@ -58,7 +62,7 @@ impl OperatorPool {
         let (ReadPosition::Tables(mut cursor), read_block, false) =
             self.context.read_store(read_position).await?
         else {
-            return Ok(HeadState::MayBeSpent);
+            return Ok(None);
         };
         let mut probe = Probe::default();
         while !probe.matched_keys.contains(&KeyId::HEAD) {
@@ -72,12 +76,13 @@ impl OperatorPool {
             }
             self.probe_tables(&manifest, &mut probe).await?;
             if manifest.is_complete() && !probe.matched_keys.contains(&KeyId::HEAD) {
+                let block = SyncedBlock::from_cursor(&checkpoint.cursor);
                 self.probe_tail(checkpoint, &mut probe).await?;
-                return self.finish_probe(probe).await;
+                return Ok((self.finish_probe(probe).await? == HeadState::Unspent).then_some(block));
             }
             cursor = manifest.next_cursor();
         }
-        Ok(HeadState::MayBeSpent)
+        Ok(None)
     }
 
     async fn finish_probe(&self, probe: Probe) -> Result<HeadState> {

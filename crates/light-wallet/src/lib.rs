@@ -7,7 +7,7 @@
 //! | `state`, `apply`, `issue`, `plan`, `payers`, `credit` | The rules over the store, within one transaction |
 //! | `operators`, `checkpoint` | Failover, timers and verified checkpoints |
 //! | `tables`, `tail_lookup`, `blocks`, `tail`, `epochs` | The sources of hits: queries, the tail and a scan |
-//! | `sync`, `head_probe`, `wait`, `follow` | A complete sync, a check for a move, a wait for income, and an own payment |
+//! | `sync`, `head_probe`, `recent_spends`, `wait`, `follow` | A complete sync, two checks for a move, a wait for income, and an own payment |
 //! | `claims` | Claim codes, each of which is a one-time light wallet |
 
 mod apply;
@@ -30,6 +30,7 @@ mod operators;
 mod payers;
 mod payroll;
 mod plan;
+mod recent_spends;
 mod recovery;
 mod rounds;
 mod search;

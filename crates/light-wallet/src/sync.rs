@@ -27,7 +27,7 @@ use crate::{
 };
 
 const MAX_RESTART_COUNT: usize = 2;
-/// A device that reads by queries can be a phone, so except for a payroll it scans at most this much instead.
+/// A device that reads by queries can be a phone, so except for a payroll or a sweep it scans at most this much instead.
 pub(crate) const MAX_FALLBACK_SCAN_BYTE_COUNT: u64 = 128 << 20;
 
 /// Runs the syncs of one wallet. Any number may run at once.

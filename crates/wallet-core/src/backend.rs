@@ -72,7 +72,7 @@ pub trait Backend: MaybeSendSync {
     }
 
     /// Moves the cursor to the newest block, from which a new request of `kind` takes its time.
-    /// Only a light wallet's invoice omits [`Self::look_for_move`].
+    /// Only a light wallet's invoice omits [`Self::look_for_move`], and finds a move by rule HEAD-10.
     fn prepare_request(&self, _kind: RequestKind) -> BoxFuture<'_, Result<()>> {
         self.prepare_spend()
     }
@@ -91,6 +91,11 @@ pub trait Backend: MaybeSendSync {
     /// time up to which they have read the home shard, if a poll can succeed without reading it.
     fn stop_polling(&self) -> Option<std::time::Duration> {
         None
+    }
+
+    /// Tells whether a payer of the last polled request can have used a tag that the polls do not look up.
+    fn has_unwatched_tag(&self) -> BoxFuture<'_, Result<bool>> {
+        Box::pin(async { Ok(false) })
     }
 
     /// Stores the unspent notes of `days` that a sync does not find, and returns them with their values.

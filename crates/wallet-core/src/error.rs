@@ -218,6 +218,10 @@ pub enum WalletError {
         "no gateway proves that the wallet has the newest block of shard={shard}: the shard is stalled, or the gateways are behind"
     )]
     Stale { shard: ShardId },
+    #[error(
+        "the wait can lack a payment, because invoices of other copies with the same tag key were paid: a sync shows whether this one is"
+    )]
+    UnwatchedTag,
     #[error("no gateway has served a block of chain={chain} yet")]
     NotSynced { chain: ChainId },
     #[error(

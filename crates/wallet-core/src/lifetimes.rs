@@ -110,14 +110,14 @@ pub(crate) async fn detect_stall(
 }
 
 /// Returns the time from which a lifetime counts: that of the home shard's newest block. While the
-/// shard is stalled, it is this machine's time. A phone's clock is often wrong, so in a light wallet the
-/// root must have reached that time too.
+/// shard is stalled, it is this machine's time. The root must have reached that time too in a light wallet,
+/// because a phone's clock is often wrong, and in any wallet whose fence shows that the shard is running.
 fn read_issue_time(store: &Store) -> Result<u64> {
     let shard_ms = store.read_cursor()?.timestamp_ms();
     if store.read_cursor_lag()?.is_none() {
         return Ok(shard_ms);
     }
-    if !store.account.is_light() {
+    if !store.account.is_light() && store.is_anchor_outdated()? {
         return Ok(store.now_ms);
     }
     let root_ms = (store.read_shard_statuses()?).map_or(0, |root| root.timestamp_ms);

@@ -18,7 +18,7 @@ const MAX_UNREAD_EPOCH_COUNT: u32 = 10;
 /// How a wait gets its result.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum WaitEnding {
-    /// From what the polls have stored, which can lack a payment.
+    /// From what the polls have stored. It is stale if they can lack a payment.
     LastPoll,
     /// The same, in an application whose next scheduled sync finds that payment.
     LastPollBeforeSync,
@@ -54,7 +54,8 @@ impl Context {
 
 /// Tells whether `error` only means that the wait has not read everything.
 fn is_read_failure(error: &WalletError) -> bool {
-    error.is_gateway_failure() || matches!(error, WalletError::Stale { .. })
+    error.is_gateway_failure()
+        || matches!(error, WalletError::Stale { .. } | WalletError::UnwatchedTag)
 }
 
 impl<F: FnMut(&RequestEntry)> RequestWait<'_, F> {
@@ -121,6 +122,10 @@ pub(crate) async fn wait_for_request(
         match wait.poll_until(backend, request, deadline).await {
             Err(error) if !is_read_failure(&error) => Err(error),
             _ if ending == WaitEnding::Sync => backend.sync().await.map(drop),
+            // A sync here would show the gateway that other copies were paid.
+            Ok(()) if ending == WaitEnding::LastPoll && backend.has_unwatched_tag().await? => {
+                Err(WalletError::UnwatchedTag)
+            }
             result => result,
         }
     };

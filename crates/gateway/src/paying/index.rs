@@ -1,23 +1,28 @@
-//! Finds a recent transaction of a shard by its first nullifier.
+//! Indexes the recent transactions of a shard by their first nullifiers.
 
 use std::collections::BTreeMap;
+use std::ops::{Range, RangeInclusive};
 use std::sync::{Mutex, MutexGuard};
 
-use shardnote_api::ApiError;
+use shardnote_api::{ApiError, SpendPrefix};
 use shardnote_protocol::chain::ChainId;
 use shardnote_protocol::transaction::Effects;
 use shardnote_protocol::tree::MerklePath;
 
 use crate::feed::{FeedBlock, compute_fingerprint};
-use crate::ledger::LedgerView;
+use crate::ledger::{Ledger, LedgerView};
 use crate::queries::require_record;
 
 /// For how many anchor windows after its anchor a transaction can be followed.
 const INDEXED_WINDOW_COUNT: u64 = 2;
+/// Rule HEAD-10: a longer list would match an unspent head in over 0.4% of all calls.
+const MAX_PREFIX_COUNT: usize = 1 << 16;
+
+type Entries = BTreeMap<u64, BlockEntry>;
 
 /// A cache over the ledger for one shard, filled by lookups.
 pub(super) struct TransactionIndex {
-    entries: Mutex<BTreeMap<u64, BlockEntry>>,
+    entries: Mutex<Entries>,
 }
 
 struct BlockEntry {
@@ -64,30 +69,15 @@ impl TransactionIndex {
             height => (view.read_block(chain, height)?.proof.header.context).timestamp_ms,
         };
         let window_ms = ledger.genesis.timing.anchor_window_ms;
-        let oldest_ms = tip
-            .timestamp_ms
-            .saturating_sub(INDEXED_WINDOW_COUNT * window_ms);
-        // Rule BLOCK-2: after a correction, blocks of any age can be dated after the tip.
-        let indexed_times = oldest_ms..=tip.timestamp_ms.saturating_add(window_ms);
+        let indexed_times = get_indexed_times(ledger, chain);
         let Some(fingerprint) =
             compute_fingerprint(effects).filter(|_| indexed_times.contains(&anchor_ms))
         else {
             return Ok(Lookup::Unknown);
         };
-        let mut entries = self.lock_entries();
-        while let Some(entry) = (entries.first_entry())
-            .filter(|entry| !indexed_times.contains(&entry.get().timestamp_ms))
-        {
-            entry.remove();
-        }
+        let mut entries = self.evict_entries(&indexed_times);
         for height in searched_height + 1..=tip.height {
-            if !entries.contains_key(&height) {
-                // A lookup that must not block also takes the lock.
-                drop(entries);
-                let entry = BlockEntry::new(&*view.read_block(chain, height)?);
-                entries = self.lock_entries();
-                entries.insert(height, entry);
-            }
+            entries = self.load_entry(entries, view, chain, height)?;
             let entry = &entries[&height];
             if entry.timestamp_ms > anchor_ms.saturating_add(window_ms) {
                 return Ok(Lookup::Unknown);
@@ -100,9 +90,73 @@ impl TransactionIndex {
         Ok(Lookup::Pending { height: tip.height })
     }
 
-    fn lock_entries(&self) -> MutexGuard<'_, BTreeMap<u64, BlockEntry>> {
+    /// Rule HEAD-10: returns the prefixes of the blocks at `heights`, or `None` if one of them is older than
+    /// the index, or if they exceed [`MAX_PREFIX_COUNT`].
+    pub fn list_spend_prefixes(
+        &self,
+        view: LedgerView,
+        chain: ChainId,
+        heights: Range<u64>,
+    ) -> Result<Option<Vec<SpendPrefix>>, ApiError> {
+        let indexed_times = get_indexed_times(view.ledger, chain);
+        let (mut entries, mut prefixes) = (self.evict_entries(&indexed_times), Vec::new());
+        for height in heights {
+            entries = self.load_entry(entries, view, chain, height)?;
+            let entry = &entries[&height];
+            if !indexed_times.contains(&entry.timestamp_ms)
+                || prefixes.len() + entry.fingerprints.len() > MAX_PREFIX_COUNT
+            {
+                return Ok(None);
+            }
+            prefixes.extend(entry.fingerprints.iter().map(|fingerprint| {
+                let [first, second, third, ..] = fingerprint.to_le_bytes();
+                [first, second, third]
+            }));
+        }
+        Ok(Some(prefixes))
+    }
+
+    /// Removes the oldest entries outside `indexed_times`, and keeps the lock.
+    fn evict_entries(&self, indexed_times: &RangeInclusive<u64>) -> MutexGuard<'_, Entries> {
+        let mut entries = self.lock_entries();
+        while let Some(entry) = (entries.first_entry())
+            .filter(|entry| !indexed_times.contains(&entry.get().timestamp_ms))
+        {
+            entry.remove();
+        }
+        entries
+    }
+
+    /// Returns `entries` with the block at `height`.
+    fn load_entry<'a>(
+        &'a self,
+        mut entries: MutexGuard<'a, Entries>,
+        view: LedgerView,
+        chain: ChainId,
+        height: u64,
+    ) -> Result<MutexGuard<'a, Entries>, ApiError> {
+        if !entries.contains_key(&height) {
+            // A lookup that must not block also takes the lock.
+            drop(entries);
+            let entry = BlockEntry::new(&*view.read_block(chain, height)?);
+            entries = self.lock_entries();
+            entries.insert(height, entry);
+        }
+        Ok(entries)
+    }
+
+    fn lock_entries(&self) -> MutexGuard<'_, Entries> {
         self.entries.lock().expect("no lookup panics")
     }
+}
+
+/// Rule BLOCK-2: after a correction, blocks of any age can be dated after the tip.
+fn get_indexed_times(ledger: &Ledger, chain: ChainId) -> RangeInclusive<u64> {
+    let (tip_ms, window_ms) = (
+        ledger.get_tip(chain).timestamp_ms,
+        ledger.genesis.timing.anchor_window_ms,
+    );
+    tip_ms.saturating_sub(INDEXED_WINDOW_COUNT * window_ms)..=tip_ms.saturating_add(window_ms)
 }
 
 impl BlockEntry {

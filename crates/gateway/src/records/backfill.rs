@@ -20,7 +20,7 @@ use tokio::task::{JoinError, spawn_blocking};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{RecordState, Task};
-use crate::ledger::Ledger;
+use crate::ledger::{Ledger, Seal as LedgerSeal};
 use crate::queries::require_record;
 
 /// A step has at least this many seals. The next step reads the first of them again.
@@ -211,8 +211,9 @@ async fn prepend_tables(
         );
         return Ok(None);
     };
-    let state = state.clone();
+    let (state, ledger) = (state.clone(), ledger.clone());
     let build_tables = move || {
+        restore_minted_leaves(&ledger, &state, &seals);
         let mut builder = TableBuilder::new(epoch_ms);
         if let Some(header) = previous_header {
             builder.skip_seal(&header);
@@ -226,6 +227,24 @@ async fn prepend_tables(
         Some((start_epoch, position))
     };
     spawn_blocking(build_tables).await
+}
+
+/// Rule RECORD-9: a shard that has stalled at one of `seals` can have minted only a part of a tick.
+fn restore_minted_leaves(ledger: &Ledger, state: &RecordState, seals: &[LedgerSeal]) {
+    for shard in ledger.genesis.list_shards() {
+        let chain = ChainId::Shard(shard);
+        let minted_epoch = (ledger.is_followed(chain).then(|| ledger.get_state(chain)))
+            .and_then(|state| Some(state.header.as_ref()?.shard_summary()?.1.minted_epoch));
+        let is_minted = |seal: &LedgerSeal| Some(seal.status.proof.header.height) == minted_epoch;
+        if let Some(last_index) = seals.iter().position(is_minted) {
+            let seals = seals[..=last_index].iter().map(|seal| {
+                let batches = seal.batches.iter();
+                let batches = batches.map(|(decision, batch)| (*decision, batch.clone() as _));
+                (&seal.status.proof.header, batches)
+            });
+            state.lock_tails().restore_minted_leaves(shard, seals);
+        }
+    }
 }
 
 /// Repeats `read` until it succeeds. Returns `None` after the timeout of a step.

@@ -120,7 +120,7 @@ impl TailService {
     ) -> Result<Payload, ApiError> {
         let (slot_count, service) = (request.count_slots().map_err(convert_error)?, self.clone());
         // The entry gateway repeats the request for a table that is missing.
-        for (range, _) in (request.tables.iter()).filter(|(range, _)| range.shard.is_some()) {
+        for (range, _) in &request.tables {
             (self.state).request_leaf(range.shard, range.positions.start);
         }
         let answer = move || {

@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures::{Stream, StreamExt};
-use shardnote_api::{ApiError, FollowEvent};
-use shardnote_protocol::chain::ChainId;
+use shardnote_api::{ApiError, FollowEvent, SpendPrefixesRequest, get_spend_prefix};
+use shardnote_protocol::chain::{ChainId, ShardId};
 use shardnote_protocol::compact::Checkpoint;
 use shardnote_protocol::field::FieldElement;
 use shardnote_protocol::genesis::Timing;
@@ -18,7 +18,8 @@ use shardnote_protocol::spend_context::{
 use shardnote_protocol::witness::TreeKind;
 
 use crate::harness::{
-    MockNetwork, OTHER_SHARD, RunningGateway, SHARD, TIMEOUT, ZONE_CHAIN, wait_until,
+    EPOCH_MS, MockNetwork, OTHER_SHARD, RunningGateway, SHARD, SHARD_CHAIN, TIMEOUT, ZONE_CHAIN,
+    wait_until,
 };
 
 async fn read_progress(
@@ -319,4 +320,36 @@ async fn the_stream_of_a_pending_payment_ends_after_two_anchor_windows() {
     let mut events = gateway.client.submit_and_follow(&request).await.unwrap();
     assert!(read_progress(&mut events).await.is_none());
     assert!(started_at.elapsed() >= Duration::from_millis(2400));
+}
+
+/// Rule HEAD-10.
+#[tokio::test(flavor = "multi_thread")]
+async fn lists_the_spend_prefixes_of_recent_blocks() {
+    let mut network = MockNetwork::start();
+    network.run_epochs(1);
+    network.ledger.now_ms += 2 * network.genesis.timing.anchor_window_ms + EPOCH_MS;
+    let first_height = network.get_height(SHARD_CHAIN) + 1;
+    network.ledger.advance_epoch(&[]);
+    network.run_epochs(3);
+    let gateway = network.start_gateway().await;
+    network.assert_follows_all(&gateway).await;
+    let end = network.get_height(SHARD_CHAIN) + 1;
+    let list_prefixes = async |shard, heights| {
+        let request = SpendPrefixesRequest { shard, heights };
+        gateway.client.get_spend_prefixes(&request).await
+    };
+    for (heights, prefix_count) in [(first_height..end, 9), (end - 2..end - 1, 3), (end..end, 0)] {
+        let blocks = &network.ledger.chains[&SHARD_CHAIN].blocks;
+        let expected = Vec::from_iter(
+            (heights.clone())
+                .flat_map(|height| blocks[height as usize].body.transactions())
+                .map(|transaction| get_spend_prefix(transaction.effects.nullifiers[0])),
+        );
+        assert_eq!(expected.len(), prefix_count);
+        assert_eq!(list_prefixes(SHARD, heights).await, Ok(Some(expected)));
+    }
+    assert_eq!(list_prefixes(SHARD, 1..end).await, Ok(None));
+    for (shard, heights) in [(SHARD, 0..end), (SHARD, 1..u64::MAX), (ShardId(9), 1..2)] {
+        assert!(list_prefixes(shard, heights).await.is_err());
+    }
 }

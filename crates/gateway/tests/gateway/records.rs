@@ -6,17 +6,21 @@ use futures::StreamExt;
 use futures::future::join_all;
 use shardnote_api::{ApiError, ResponseStream};
 use shardnote_pir::messages::PeerFailure;
+use shardnote_pir::operator::records::TableBuilder;
 use shardnote_pir::{
     CohortRequest, Operators, Record, RecordQuery, RecordReader, RecordReply, RecordRequest,
     TailRequest,
 };
+use shardnote_protocol::chain::ChainId;
 use shardnote_protocol::encryption::CompactOutput;
 use shardnote_protocol::tag::LookupKey;
 use shardnote_protocol::witness::TreeKind;
 
 use crate::harness::*;
 use crate::mock_node::reserve_port;
-use crate::operator_network::{DEFAULT_PEERS, OperatorNetwork, derive_operator_key};
+use crate::operator_network::{
+    DEFAULT_PEERS, OperatorNetwork, QUERY_EPOCH_MS, derive_operator_key,
+};
 
 async fn create_reader(operators: &OperatorNetwork) -> RecordReader {
     let checkpoint = wait_until(async || {
@@ -268,6 +272,45 @@ async fn wait_reads_the_unminted_batches_from_before_a_restart_of_all_operators(
     assert_eq!(
         (record.tree, record.output.commitment),
         (TreeKind::Local, output.commitment)
+    );
+}
+
+/// Rules RECORD-9 and RECORD-12. The shard stalls after the first seal of a tick, which has the payment.
+#[tokio::test]
+async fn wait_reads_a_partly_minted_tick_from_before_a_restart_of_all_operators() {
+    let mut operators = OperatorNetwork::start().await;
+    let reader = create_reader(&operators).await;
+    operators.gateways = Default::default();
+    let (network, builder) = (&mut operators.network, TableBuilder::new(QUERY_EPOCH_MS));
+    // The seal after one with 8 outputs ends no tick. One of 2 attempts has both in one interval.
+    let has_open_tick = (0..2).any(|_| {
+        network.save_payments(SHARD, 4);
+        network.save_payments(OTHER_SHARD, 3);
+        let intervals = [&[ChainId::Shard(OTHER_SHARD)][..], &[]].map(|cut_off_chains| {
+            network.ledger.advance_epoch(cut_off_chains);
+            network.ledger.now_ms -= (QUERY_EPOCH_MS - 10) * cut_off_chains.len() as u64;
+            builder.get_interval_index(&network.ledger.chains[&ChainId::Root].state.header)
+        });
+        intervals[0] == intervals[1]
+    });
+    assert!(has_open_tick);
+    let blocks = (network.ledger.chains[&ChainId::Shard(OTHER_SHARD)].blocks).iter();
+    let transaction = blocks.flat_map(|block| block.body.transactions()).last();
+    let output = transaction.unwrap().effects.outputs[1].compact.clone();
+    for _ in 0..12 {
+        network.save_payments(OTHER_SHARD, 3);
+        network.ledger.advance_epoch(&[SHARD_CHAIN]);
+    }
+    network.publish_blocks();
+    // The first start only fills the archives.
+    for _ in 0..2 {
+        operators.start_gateways(0..4).await;
+    }
+    let key = output.recover_lookup_key().unwrap();
+    let record = read_record_without_sync(&operators, reader, key).await;
+    assert_eq!(
+        (record.tree, record.output.commitment),
+        (TreeKind::Receipt, output.commitment)
     );
 }
 

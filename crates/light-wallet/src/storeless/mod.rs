@@ -57,7 +57,8 @@ impl StorelessWallet {
         Self { synchronizer }
     }
 
-    /// Issues an invoice without an amount, as a wallet whose trees have `old_counts`.
+    /// Issues an invoice without an amount, as a wallet whose trees have `old_counts`, and that has no
+    /// recent sync after which it could ask for the prefixes of rule HEAD-10.
     pub async fn issue_invoice(&self, old_counts: LeafCounts) -> Result<StorelessInvoice> {
         let spend_context = self.fetch_spend_context(old_counts).await?;
         let cursor = Cursor::from_checkpoint(spend_context.update.checkpoint);

@@ -209,6 +209,11 @@ impl Waiter {
         (self.read_time).max(self.origins.get_read_time())
     }
 
+    /// Returns what the last poll has waited for, unless it has ended in a sync.
+    pub fn get_target(&self) -> Option<WaitTarget> {
+        (self.listener.as_ref()).map(|listener| listener.target.clone())
+    }
+
     /// Ends the stream and the periodic sync.
     pub fn pause(&mut self) {
         self.sync = None;

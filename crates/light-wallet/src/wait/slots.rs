@@ -41,6 +41,32 @@ impl WaitTarget {
         }
     }
 
+    /// Returns the most slots for one day.
+    fn get_slot_count(&self) -> usize {
+        match self {
+            Self::Wallet => MAX_SLOT_COUNT,
+            Self::Request(_) => 4,
+            Self::NewRequest(request) if request.has_sync_schedule => 1,
+            // The payer's counter is 1 if it has paid another copy's invoice with the same tag key.
+            Self::NewRequest(_) => 2,
+        }
+    }
+
+    /// Tells whether a payer of the request can use a counter without a slot. By TAG-2, that takes a hit
+    /// of each lower counter.
+    pub fn has_unwatched_counter(&self, store: &Store) -> Result<bool> {
+        let oldest_day = store.get_oldest_tag_day(store.read_cursor()?.ledger_time_ms());
+        store.sql.has_row(
+            "SELECT 1 FROM light_request_keys JOIN light_hit_counts USING (key_id)
+             WHERE address = ?1 AND day >= ?2 AND hit_count >= ?3",
+            &[
+                &self.address().map(Blob),
+                &oldest_day,
+                &self.get_slot_count(),
+            ],
+        )
+    }
+
     /// Returns one entry for each slot of a query that covers `days`. `None` is a spare slot.
     pub fn select_tags(
         &self,
@@ -48,13 +74,7 @@ impl WaitTarget {
         days: RangeInclusive<u64>,
     ) -> Result<Vec<Option<TagId>>> {
         let max_slot_count = (MAX_SLOT_COUNT / days.clone().count()).max(1);
-        let slot_count = max_slot_count.min(match self {
-            Self::Wallet => MAX_SLOT_COUNT,
-            Self::Request(_) => 4,
-            Self::NewRequest(request) if request.has_sync_schedule => 1,
-            // The payer's counter is 1 if it has paid another copy's invoice with the same tag key.
-            Self::NewRequest(_) => 2,
-        });
+        let slot_count = max_slot_count.min(self.get_slot_count());
         let mut slots = Vec::new();
         for day in days.rev().take(MAX_SLOT_COUNT) {
             let search = read_search(store, day)?;

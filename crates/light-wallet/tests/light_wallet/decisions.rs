@@ -10,7 +10,8 @@ use shardnote_wallet_core::{RequestTerms, SaleSelector, generate_payment_id};
 
 use crate::{
     gateway::Fault,
-    harness::{EPOCH, HOME_SHARD, REMOTE_SHARD, World},
+    harness::{Device, EPOCH, HOME_SHARD, REMOTE_SHARD, World},
+    ledger::OPERATOR_COUNT,
     orders::{build_terms, issue_invoice},
     refunds::{self, buy_item, create_shop, pay_refund},
 };
@@ -107,21 +108,110 @@ async fn wallet_without_a_gateway_still_gives_its_address() {
     }
 }
 
-/// The web wallet does not probe its head before each sale, which gateways could not answer at the peak.
-///
-/// Trigger: A light wallet moves while its web app is open on another device.
-/// Effect: Until its next sync, within 60 epochs, that device still issues invoices for new sales.
-/// Severity: Wrong answer.
+async fn issue_new_sale(device: &Device) -> Result<(), &'static str> {
+    let result = device.issue_entry(Invoice, None).await;
+    result.map(drop).map_err(|error| error.code())
+}
+
+/// Rule HEAD-10. The web wallet does not probe its head before each sale.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the running copy has issued an invoice")]
 async fn running_light_copy_issues_no_invoice_just_after_a_move() {
     let world = World::start().await;
     let old = world.create_funded_wallet(100).await;
     let copy = old.copy_database();
     copy.sync().await.unwrap();
     crate::moves::move_to_new_wallet(&old, WalletKind::Light).await;
-    let result = copy.issue_entry(Invoice, None).await;
-    assert!(result.is_err(), "the running copy has issued an invoice");
+    assert_eq!(issue_new_sale(&copy).await, Err("wallet_moved"));
+}
+
+#[tokio::test(start_paused = true)]
+async fn new_sale_needs_a_query_only_after_a_payment_of_another_device() {
+    let world = World::start().await;
+    let phone = world.create_funded_wallet(100).await;
+    let (tablet, stranger) = (phone.copy_database(), world.create_funded_wallet(100).await);
+    tablet.sync().await.unwrap();
+    for (payer, id, has_sync) in [
+        (&stranger, "rent", false),
+        (&tablet, "bread", false),
+        (&phone, "milk", true),
+        (&stranger, "gas", false),
+    ] {
+        payer.pay_member(id, HOME_SHARD, 10).await;
+        world.wait_for_epochs(2).await;
+        world.take_calls();
+        assert_eq!(issue_new_sale(&tablet).await, Ok(()));
+        let methods = Vec::from_iter(world.take_calls().iter().map(|call| call.method));
+        let is_ordinary = methods == ["GetSpendContext", "GetSpendPrefixes"];
+        assert_eq!(is_ordinary, !has_sync, "id={id} methods={methods:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn new_sale_waits_for_the_first_sync_of_an_application() {
+    let world = World::start().await;
+    let old = world.create_funded_wallet(100).await;
+    let copy = old.copy_database();
+    crate::moves::move_to_new_wallet(&old, WalletKind::Light).await;
+    world.wait_for_epochs(130).await;
+    let (_, result) = tokio::join!(copy.sync(), issue_new_sale(&copy));
+    assert_eq!(result, Err("wallet_moved"));
+}
+
+/// The server's periodic syncs fail, from before the move or since its start.
+#[tokio::test(start_paused = true)]
+async fn server_with_one_operator_issues_no_invoice_after_a_move() {
+    for (idle_epoch_count, poll_epoch_count) in [(0, 2), (0, 200), (130, 2)] {
+        let world = World::start().await;
+        let old = world.create_funded_wallet(100).await;
+        let server = old.copy_database();
+        server.sync().await.unwrap();
+        crate::moves::move_to_new_wallet(&old, WalletKind::Light).await;
+        (1..OPERATOR_COUNT).for_each(|index| world.set_fault(index, Some(Fault::Unreachable)));
+        world.wait_for_epochs(idle_epoch_count).await;
+        let sell = async {
+            world.wait_for_epochs(poll_epoch_count).await;
+            // No scan of all blocks since the last sync completes any more.
+            world.set_fault(0, (poll_epoch_count > 2).then_some(Fault::LargeReplies));
+            server.create_probed_sale(build_terms(12)).await
+        };
+        let poll = async {
+            loop {
+                drop(server.poll_chain().await);
+            }
+        };
+        let result = tokio::select! { result = sell => result, () = poll => unreachable!() };
+        let code = result.map(drop).map_err(|error| error.code());
+        assert_eq!(
+            code,
+            Err("wallet_moved"),
+            "idle_epoch_count={idle_epoch_count} poll_epoch_count={poll_epoch_count}"
+        );
+    }
+}
+
+/// `serve` answers nothing before its first successful poll.
+#[tokio::test(start_paused = true)]
+async fn server_that_starts_with_one_operator_completes_a_poll() {
+    let world = World::start().await;
+    let phone = world.create_funded_wallet(100).await;
+    world
+        .pay_request(&phone.issue_request(Standing).await, 5)
+        .await;
+    world.wait_for_epochs(200).await;
+    world.set_all_faults(Some(Fault::Unreachable));
+    world.set_fault(0, Some(Fault::LargeReplies));
+    let server = phone.open_again();
+    let _polling = server.begin_polling();
+    server.poll_chain().await.unwrap();
+    assert_eq!(server.get_balance().await.unwrap().private.0, 105);
+    world.take_calls();
+    assert!(server.poll_chain().await.unwrap_err().is_gateway_failure());
+    assert!(
+        world
+            .take_calls()
+            .iter()
+            .all(|call| call.method != "GetSegment")
+    );
 }
 
 /// Rule LIGHT-8. Two devices give their next invoices one tag key, so the customer's counter is 1.

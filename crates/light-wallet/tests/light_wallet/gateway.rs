@@ -13,8 +13,8 @@ use bytes::Bytes;
 use futures::{StreamExt, future::BoxFuture, stream};
 use prost::Message;
 use shardnote_api::{
-    ApiError, ChainTip, FollowEvent, ResponseStream, SubmitError, SubmitErrorCode, SubmitResult,
-    Transport,
+    ApiError, ChainTip, FollowEvent, ResponseStream, SpendPrefixesRequest, SubmitError,
+    SubmitErrorCode, SubmitResult, Transport, get_spend_prefix,
     proto::{CheckpointRequest, Payload, SegmentKind, SegmentRequest},
 };
 use shardnote_pir::{Method, RecordReply, RecordRequest};
@@ -371,6 +371,18 @@ impl Transport for MemoryGateway {
                         _ => {}
                     }
                     encode_reply(&batches)
+                }
+                "GetSpendPrefixes" => {
+                    let SpendPrefixesRequest { shard, heights } = decode_request(request);
+                    if heights.end > get_height(shard) + 1 {
+                        let detail = "the gateway lacks the last height".into();
+                        return Err(ApiError::NotFound { detail });
+                    }
+                    let blocks = ledger.get_blocks(ChainId::Shard(shard));
+                    let prefixes = (heights
+                        .flat_map(|height| list_effects(&blocks[height as usize])))
+                    .filter_map(|effects| Some(get_spend_prefix(*effects.nullifiers.first()?)));
+                    encode_reply(&Some(Vec::from_iter(prefixes)))
                 }
                 "GetNetworkStatus" => encode_reply(&ledger.build_status(epoch).unwrap()),
                 "ListChainTips" => {

@@ -190,27 +190,42 @@ async fn wait_on_each_copy_shows_a_customer_who_has_paid_all_earlier_copies() {
     }
 }
 
-/// Known issue: the copies share a tag key, and the wait has slots only for its counters 0 and 1.
-///
-/// Trigger: Three copies of a light wallet have an open invoice at once, and one customer pays all three.
-/// Effect: The third `request --wait` can end with `open`, and only `requests` or a sync shows the payment.
-/// Severity: Wrong answer.
+/// Rule LIGHT-8. The copies share a tag key, and each wait has slots only for its counters 0 and 1.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the third wait has missed its payment")]
-async fn wait_shows_a_customer_of_three_concurrent_invoices() {
-    let world = World::start().await;
-    let original = world.create_wallet().await;
-    let copies = [(); 3].map(|()| original.copy_database());
-    let mut sales = Vec::new();
-    for copy in &copies {
-        sales.push(issue_sale(copy).await);
+async fn wait_does_not_call_the_third_of_concurrent_invoices_open() {
+    let mut traces = Vec::new();
+    for (paid_count, expected) in [
+        (0, [Ok(0), Ok(0), Ok(0)]),
+        (1, [Ok(7), Ok(0), Ok(0)]),
+        (2, [Ok(7), Ok(7), Err("stale")]),
+        (3, [Ok(7), Ok(7), Err("stale")]),
+    ] {
+        let world = World::start().await;
+        let original = world.create_wallet().await;
+        let copies = [(); 3].map(|()| original.copy_database());
+        let mut sales = Vec::new();
+        for copy in &copies {
+            sales.push(issue_sale(copy).await);
+        }
+        let mut results = Vec::new();
+        for (index, (copy, (entry, invoice))) in copies.iter().zip(&sales).enumerate() {
+            if index < paid_count {
+                world.save_income(REMOTE_SHARD, invoice, 7);
+            }
+            world.take_calls();
+            let watch = copy.watch_request(entry.id.parse().unwrap(), 4 * EPOCH, |_| {});
+            let result = watch.await.map(|entry| entry.received.0);
+            results.push(result.map_err(|error| error.code()));
+        }
+        assert_eq!(results, expected, "paid_count={paid_count}");
+        traces.push(Vec::from_iter(
+            world.take_calls().iter().map(|call| call.method),
+        ));
+        copies[2].sync().await.unwrap();
+        let entry = copies[2].get_request(sales[2].0.id.parse().unwrap()).await;
+        assert_eq!(entry.unwrap().payment_count, usize::from(paid_count == 3));
     }
-    let mut amounts = Vec::new();
-    for (copy, sale) in copies.iter().zip(sales) {
-        amounts.push(pay_and_watch(copy, sale, REMOTE_SHARD).await);
-    }
-    assert_eq!(amounts[..2], [7, 7]);
-    assert_eq!(amounts[2], 7, "the third wait has missed its payment");
+    assert!(traces.iter().all(|trace| *trace == traces[0]), "{traces:?}");
 }
 
 /// Rule HEAD-9. On 7 of 8 days, such an invoice has another series than one without a chosen expiry.

@@ -163,24 +163,41 @@ async fn payroll_needs_one_gateway_after_much_traffic() {
     assert_eq!(due_count.unwrap(), 1);
 }
 
-/// Known issue: except for a payroll, the scan through one gateway ends after 128 MiB.
-///
-/// Trigger: Fewer than 4 operators serve tables, and the ledger has grown by 128 MiB since the last sync.
-/// Effect: A light wallet's sweep and requests with a chosen id fail.
-/// Severity: Failure.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "GatewaysFailed")]
-async fn sweep_needs_one_gateway_after_much_traffic() {
+/// Returns a wallet that reaches one operator, and whose scan since the last sync exceeds 128 MiB.
+async fn create_wallet_behind_much_traffic() -> Device {
     let world = World::start().await;
     let phone = world.create_funded_wallet(100).await;
     world.wait_for_epochs(200).await;
     world.set_all_faults(Some(Fault::Unreachable));
     world.set_fault(0, Some(Fault::LargeReplies));
-    let options = PaymentOptions::default();
-    (phone
-        .quote_sweep(std::num::NonZeroUsize::MIN, &options)
-        .await)
-        .unwrap();
+    phone
+}
+
+#[tokio::test(start_paused = true)]
+async fn sweep_needs_one_gateway_after_much_traffic() {
+    let (options, note_count) = (PaymentOptions::default(), std::num::NonZeroUsize::MIN);
+    let phone = create_wallet_behind_much_traffic().await;
+    phone.quote_sweep(note_count, &options).await.unwrap();
+    let phone = create_wallet_behind_much_traffic().await;
+    phone.sweep_notes(note_count, &options).await.unwrap();
+}
+
+/// Known issue: except for a payroll and a sweep, the scan through one gateway ends after 128 MiB.
+///
+/// Trigger: Fewer than 4 operators serve tables, and the ledger has grown by 128 MiB since the last sync.
+/// Effect: A light wallet's requests with a chosen id fail, like its other commands that sync first, except `payroll` and `sweep`.
+/// Severity: Failure.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the scan has ended at its limit")]
+async fn chosen_id_needs_one_gateway_after_much_traffic() {
+    let phone = create_wallet_behind_much_traffic().await;
+    let terms = crate::orders::build_terms(12);
+    let first_result = phone.create_request(terms.clone()).await;
+    // The same gateway completes a scan without a limit.
+    let (options, note_count) = (PaymentOptions::default(), std::num::NonZeroUsize::MIN);
+    phone.quote_sweep(note_count, &options).await.unwrap();
+    phone.create_request(terms).await.unwrap();
+    assert!(first_result.is_ok(), "the scan has ended at its limit");
 }
 
 /// Each segment of the scan takes 4 epochs.

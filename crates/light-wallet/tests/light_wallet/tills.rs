@@ -1,6 +1,10 @@
 //! Rule TILL-6: a till finds its sales by their tags, and its shop by scanning.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeSet,
+    sync::{Arc, atomic::Ordering},
+    time::Duration,
+};
 
 use shardnote_light_wallet::ReadMethod;
 use shardnote_protocol::{
@@ -13,6 +17,7 @@ use shardnote_protocol::{
 };
 use shardnote_wallet_core::{
     Outcome, PaymentOptions, RefundTerms, RequestTerms, SaleSelector, SalesScope, setup::KeySource,
+    store::Store,
 };
 
 use crate::{harness::*, ledger::list_effects, refunds};
@@ -326,6 +331,71 @@ async fn upgraded_till_finds_a_notice_in_the_blocks_that_it_has_read_before() {
         ("first", Err("sale_returned")),
     ] {
         assert_eq!(confirm_order(&till, id).await, expected, "{id}");
+    }
+}
+
+/// Rule TILL-8. A refund of release 0.4.0 pays the return address, and has no notice.
+#[tokio::test(start_paused = true)]
+async fn upgraded_till_confirms_no_sale_that_an_earlier_release_has_refunded() {
+    let (world, shop, tag_key) = start_shop().await;
+    let (name, options) = ("back".parse().unwrap(), PaymentOptions::default());
+    let tills = shop.tills();
+    let addition = tills.add_till_with_scheme(&name, None, &options).await;
+    let customer = world.create_funded_wallet(200).await;
+    for (key, prefix) in [(tag_key, "query"), (addition.unwrap().1, "scan")] {
+        let till = shop.import_till_key(&key, ReadMethod::Query).await;
+        let (ids, mut receipts) = (
+            ["first", "kept", "last"].map(|id| format!("{prefix}-{id}")),
+            Vec::new(),
+        );
+        for id in &ids {
+            let invoice = issue_invoice(&till, id, None).await;
+            receipts.extend(refunds::pay_payee(&customer, invoice, PRICE, false).await);
+        }
+        shop.sync().await.unwrap();
+        for receipt in [receipts[0], receipts[2]] {
+            let read =
+                move |store: &Store| store.read_return_request(&store.find_sale(receipt)?.unwrap());
+            let request = shop.context.read_store(read).await.unwrap().unwrap();
+            world.save_income(HOME_SHARD, &request, PRICE);
+            world.skip_to_midnight(1, 3600);
+            world.wait_for_epochs(2).await;
+        }
+        till.sync().await.unwrap();
+        let script = "DELETE FROM refund_notice_keys; DELETE FROM book_entries";
+        let deletion = (till.context).write_store(move |store| store.sql.run_script(script));
+        deletion.await.unwrap();
+        let till = till.open_again();
+        for (id, expected) in ids
+            .iter()
+            .zip([Err("sale_returned"), Ok(()), Err("sale_returned")])
+        {
+            assert_eq!(confirm_order(&till, id).await, expected, "{id}");
+        }
+    }
+}
+
+/// The fence shows that the shard is not stalled, so the clock is wrong.
+#[tokio::test(start_paused = true)]
+async fn clock_that_is_ahead_does_not_lengthen_an_invoice() {
+    let (world, shop, key) = start_shop().await;
+    let till = shop.import_till_key(&key, ReadMethod::Query).await;
+    for offset_ms in [HOUR_MS, 240 * HOUR_MS] {
+        (world.clock_offset_ms).store(offset_ms.try_into().unwrap(), Ordering::Relaxed);
+        for (device, name) in [(&till, "till"), (&shop, "shop")] {
+            let terms = |id| build_terms(&format!("{name}-{id}-{offset_ms}"), Some(120 * EPOCH));
+            for entry in [
+                device.create_new_sale(terms("sale")).await,
+                device.create_request(terms("order")).await,
+            ] {
+                let now_ms = world.lock_ledger().chains.now_ms;
+                let lifetime_ms = entry.unwrap().expires_at_ms.unwrap() - now_ms;
+                assert!(
+                    lifetime_ms.abs_diff(120_000) < 5_000,
+                    "{name}: lifetime_ms={lifetime_ms}"
+                );
+            }
+        }
     }
 }
 

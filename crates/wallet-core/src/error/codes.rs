@@ -216,8 +216,8 @@ define_error_codes! {
         "The sale has a refund, so it cannot be confirmed. `sale` shows the amounts.",
     Self::ShardNotUpgraded => Unavailable "shard_not_upgraded"
         "The wallet's shard has no block of the current version yet.",
-    Self::Stale { .. } => Unavailable "stale"
-        "The wallet cannot show that it has the newest block of its shard.",
+    Self::Stale { .. } | Self::UnwatchedTag => Unavailable "stale"
+        "The wallet cannot show that it has the newest block of its shard, or that a wait has every payment.",
     Self::TillNeedsScan => InvalidInput "till_needs_scan"
         "Only a till that was added with `--scan` issues a standing request.",
     Self::TillRequest { .. } => InvalidInput "till_request"

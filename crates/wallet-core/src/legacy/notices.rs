@@ -8,17 +8,20 @@ use crate::{
     context::Context,
     error::{GatewayFault, Result},
     gateways::{Gateway, fail_over},
+    payment::Payment,
 };
 
 /// A search starts at a multiple of this, so that no gateway learns the block of a sale.
 const START_HEIGHT_PRECISION: u64 = 256;
 
-/// Records the notices of the unsearched blocks from `sale_height` on. Each block is downloaded once.
-pub(crate) async fn search_skipped_blocks(context: &Context, sale_height: u64) -> Result<()> {
+/// Records the notice of `sale`, or a payment to its return address, in the unsearched blocks.
+pub(crate) async fn search_skipped_blocks(context: &Context, sale: Payment) -> Result<()> {
+    let sale_height = sale.height.unwrap_or(0);
     let last_height = (context.read_store(|store| store.read_last_unsearched_height())).await?;
     if last_height == 0 || last_height < sale_height {
         return Ok(());
     }
+    (context.write_store(move |store| store.insert_scanned_return_keys(&sale))).await?;
     let first_height = (sale_height - sale_height % START_HEIGHT_PRECISION).max(1);
     let (shard, mut height) = (context.shard(), first_height);
     while height <= last_height {
@@ -40,5 +43,5 @@ pub(crate) async fn search_skipped_blocks(context: &Context, sale_height: u64) -
         });
         search.await?;
     }
-    (context.write_store(move |store| store.lower_unsearched_height(first_height - 1))).await
+    Ok(())
 }

@@ -73,7 +73,7 @@ impl Sales<'_> {
             Some(_) => {
                 let (context, selector) = (&self.0.context, selector.clone());
                 let sale = (context.read_store(move |store| selector.find_sale(store))).await?;
-                search_skipped_blocks(context, sale.height.unwrap_or(0)).await?;
+                search_skipped_blocks(context, sale).await?;
             }
             None => {}
         }
@@ -99,7 +99,7 @@ impl Sales<'_> {
         let insert_key = move |store: &Store| {
             let sale = selector.find_sale(store)?;
             let receipt = sale.receipt().expect("a sale is settled and private");
-            store.insert_queried_notice_key(&secret, receipt)?;
+            store.insert_queried_notice_keys(&secret, &sale)?;
             Ok((receipt, store.read_save_time_ms(&sale)?))
         };
         let (receipt, save_time_ms) = context.write_store(insert_key).await?;
@@ -109,8 +109,8 @@ impl Sales<'_> {
             .backend
             .sync_again_from(start_ms - start_ms % START_PRECISION_MS);
         let sync = context.await_with_deadline(context.clock.monotonic_time(), sync);
-        let (fence, secret) = (context.pass_fence(sync).await?, key.secret.clone());
-        let delete_key = move |store: &Store| store.delete_queried_notice_key(&secret, receipt);
+        let fence = context.pass_fence(sync).await?;
+        let delete_key = move |store: &Store| store.delete_queried_notice_keys(receipt);
         context.write_store(delete_key).await.map(|()| fence)
     }
 

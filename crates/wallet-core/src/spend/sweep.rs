@@ -7,7 +7,8 @@ use shardnote_protocol::{amount::Amount, note::Nullifier};
 use utoipa::ToSchema;
 
 use super::{
-    ConflictCounter, Payer, PaymentEvent, PaymentOptions, batch::run_concurrently,
+    ConflictCounter, Payer, PaymentEvent, PaymentOptions,
+    batch::{finish_pending_after_sync, run_concurrently},
     finish_pending_transactions, wait_for_sweeps,
 };
 use crate::{
@@ -53,13 +54,19 @@ impl Sweeper<'_> {
         Ok(values.into_iter().filter(|&value| value > 0).count())
     }
 
+    /// Like a payroll, a sweep is a batch job, so one gateway suffices however much that downloads.
+    async fn prepare_sweep(&self, options: &PaymentOptions) -> Result<()> {
+        let sync = self.0.backend.sync_before_payroll();
+        (finish_pending_after_sync(self.0, sync, options).await).map(drop)
+    }
+
     /// Syncs and prices [`Self::sweep_notes`].
     pub async fn quote_sweep(
         &self,
         note_count: NonZeroUsize,
         options: &PaymentOptions,
     ) -> Result<Quote> {
-        finish_pending_transactions(self.0, options).await?;
+        self.prepare_sweep(options).await?;
         let (values, fee) = (
             self.0.list_expected_values().await?,
             self.0.context.genesis().fee,
@@ -86,7 +93,7 @@ impl Sweeper<'_> {
         options: &PaymentOptions,
     ) -> Result<Quote> {
         self.0.get_spending_key()?;
-        finish_pending_transactions(self.0, options).await?;
+        self.prepare_sweep(options).await?;
         if !options.allow_delay {
             self.0
                 .context

@@ -3,7 +3,8 @@
 use shardnote_protocol::{
     encoding::encode,
     header::Header,
-    request::{TagKey, get_anchor_day},
+    request::{TagKey, get_anchor_day, get_tag_period},
+    return_address::compute_return_expiry_ms,
     tag::{TagSigningKey, recover_lookup_keys},
     text::PaymentId,
     till::TillSecret,
@@ -108,31 +109,44 @@ impl Store<'_> {
         Ok(height.unwrap_or(0))
     }
 
-    /// Records that the till has searched every block after `height`.
-    pub(crate) fn lower_unsearched_height(&self, height: u64) -> Result<()> {
-        let sql = "UPDATE unsearched_notice_blocks SET last_height = MIN(last_height, ?1)";
-        self.sql.execute_statement(sql, &[&height])
+    /// Makes a till that scans look for a payment to the return address of `sale`, on each day up to now.
+    /// A refund of release 0.4.0 has only that tag.
+    pub(crate) fn insert_scanned_return_keys(&self, sale: &Payment) -> Result<()> {
+        let request = self.read_return_request(sale)?;
+        let (Some(tag_key), Some(receipt), Some(save_time_ms)) = (
+            request.and_then(|request| request.tag_key),
+            sale.receipt(),
+            self.read_save_time_ms(sale)?,
+        ) else {
+            return Ok(());
+        };
+        let last_ms = compute_return_expiry_ms(save_time_ms).min(self.read_ledger_time_ms()?);
+        (get_tag_period(save_time_ms)..=get_tag_period(last_ms)).try_for_each(|day| {
+            let signing_key = tag_key.derive_signing_key(self.account.genesis.id(), day, 0);
+            self.insert_notice_key(signing_key.compute_lookup_key(), receipt)
+        })
     }
 
-    /// Makes the syncs of a till that reads by tags look up the notice of the sale with `receipt`.
-    pub(crate) fn insert_queried_notice_key(
+    /// Makes the syncs of a till that reads by tags look up the notice of `sale`, and its return address.
+    pub(crate) fn insert_queried_notice_keys(
         &self,
         secret: &TillSecret,
-        receipt: ReceiptNumber,
+        sale: &Payment,
     ) -> Result<()> {
-        self.insert_notice_key(derive_notice_key(secret, receipt).0, receipt)
+        let receipt = sale.receipt().expect("a sale is settled and private");
+        let return_key = (self.read_return_request(sale)?).and_then(|request| request.tag_key);
+        (return_key
+            .into_iter()
+            .chain([derive_notice_key(secret, receipt)]))
+        .try_for_each(|tag_key| self.insert_notice_key(tag_key.0, receipt))
     }
 
-    pub(crate) fn delete_queried_notice_key(
-        &self,
-        secret: &TillSecret,
-        receipt: ReceiptNumber,
-    ) -> Result<()> {
-        let key = Blob(derive_notice_key(secret, receipt).0);
-        (self.sql).execute_statement("DELETE FROM refund_notice_keys WHERE key = ?1", &[&key])
+    pub(crate) fn delete_queried_notice_keys(&self, receipt: ReceiptNumber) -> Result<()> {
+        let sql = "DELETE FROM refund_notice_keys WHERE receipt = ?1";
+        self.sql.execute_statement(sql, &[&Blob(receipt)])
     }
 
-    /// Returns the tag keys of [`Self::insert_queried_notice_key`].
+    /// Returns the tag keys of [`Self::insert_queried_notice_keys`].
     pub fn list_queried_notice_keys(&self) -> Result<Vec<TagKey>> {
         let sql = "SELECT key FROM refund_notice_keys";
         self.sql

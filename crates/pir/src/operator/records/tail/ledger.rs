@@ -65,6 +65,8 @@ pub struct TailLeaf {
 pub struct TailLedger {
     epoch: Duration,
     receipt_leaves: LeafWindow,
+    /// Rule RECORD-12: the last leaves that a shard has minted, if they are from before a restart.
+    restored_leaves: BTreeMap<ShardId, LeafWindow>,
     shards: BTreeMap<ShardId, ShardTail>,
 }
 
@@ -136,6 +138,23 @@ impl ShardTail {
 }
 
 impl LeafWindow {
+    fn append_seal(
+        &mut self,
+        header: &Header,
+        batches: impl ExactSizeIterator<Item = (Decision, Arc<dyn BatchOutputs>)>,
+    ) {
+        let leaf_count = header.seal().map_or(0, |seal| seal.leaf_count);
+        let first_position = leaf_count.saturating_sub(batches.len() as u64);
+        for ((decision, outputs), position) in batches.zip(first_position..) {
+            self.append_leaf(TailLeaf {
+                decision,
+                epoch: header.height,
+                position,
+                outputs,
+            });
+        }
+    }
+
     fn append_leaf(&mut self, leaf: TailLeaf) {
         if (self.leaves.back()).is_some_and(|last| last.position + 1 != leaf.position) {
             *self = Self::default();
@@ -186,6 +205,7 @@ impl TailLedger {
         Self {
             epoch,
             receipt_leaves: LeafWindow::default(),
+            restored_leaves: BTreeMap::new(),
             shards: BTreeMap::new(),
         }
     }
@@ -196,21 +216,33 @@ impl TailLedger {
         header: &Header,
         batches: impl ExactSizeIterator<Item = (Decision, Arc<dyn BatchOutputs>)>,
     ) {
-        let leaf_count = header.seal().map_or(0, |seal| seal.leaf_count);
-        let first_position = leaf_count.saturating_sub(batches.len() as u64);
-        for ((decision, outputs), position) in batches.zip(first_position..) {
-            let leaf = TailLeaf {
-                decision,
-                epoch: header.height,
-                position,
-                outputs,
-            };
-            self.receipt_leaves.append_leaf(leaf);
-        }
+        self.receipt_leaves.append_seal(header, batches);
         self.receipt_leaves.drop_leaves(|window, _| {
             window.leaves.len() > MAX_RECEIPT_LEAF_COUNT
                 || window.output_count > MAX_RECEIPT_OUTPUT_COUNT
         });
+    }
+
+    /// Rule RECORD-12: keeps the leaves of the consecutive old `seals` that end with the last one which
+    /// `shard` has minted. They fill at most one table, which is all that the seals' tables can lack.
+    pub fn restore_minted_leaves<'a, B>(
+        &mut self,
+        shard: ShardId,
+        seals: impl Iterator<Item = (&'a Header, B)>,
+    ) where
+        B: ExactSizeIterator<Item = (Decision, Arc<dyn BatchOutputs>)>,
+    {
+        let mut window = LeafWindow::default();
+        seals.for_each(|(header, batches)| window.append_seal(header, batches));
+        window.drop_leaves(|window, _| window.output_count > MAX_RECORD_COUNT);
+        self.restored_leaves.insert(shard, window);
+    }
+
+    /// Returns a window with all leaves at `positions` of the receipt tree.
+    fn find_receipt_window(&self, positions: &Range<u64>) -> Option<&LeafWindow> {
+        let mut windows =
+            std::iter::once(&self.receipt_leaves).chain(self.restored_leaves.values());
+        windows.find(|window| window.list_leaves(positions).is_some())
     }
 
     /// Appends a block of a shard, which has arrived at `now`, with the `outputs` of its batch. A gap or
@@ -224,6 +256,10 @@ impl TailLedger {
         let Some((shard, summary)) = header.shard_summary() else {
             return;
         };
+        let last_leaf = (self.restored_leaves.get(&shard)).and_then(|window| window.leaves.back());
+        if last_leaf.is_some_and(|leaf| leaf.position + 1 < summary.minted_seal.leaf_count) {
+            self.restored_leaves.remove(&shard);
+        }
         let (tail, batch) = (self.shards.entry(shard).or_default(), header.batch_header());
         let batch = batch.zip(outputs);
         if tail.batch_count
@@ -308,7 +344,7 @@ impl TailLedger {
     pub fn list_leaves(&self, range: &TailRange) -> Option<Vec<TailLeaf>> {
         let window = match range.shard {
             Some(shard) => &self.shards.get(&shard)?.leaves,
-            None => &self.receipt_leaves,
+            None => self.find_receipt_window(&range.positions)?,
         };
         let leaves = Vec::from_iter(window.list_leaves(&range.positions)?.cloned());
         (leaves.iter().map(TailLeaf::output_count).sum::<usize>() <= MAX_RECORD_COUNT)
@@ -327,7 +363,7 @@ impl TailLedger {
         shard: ShardId,
         now: Duration,
     ) -> Option<TailPlan> {
-        let (tail, (proof, summary)) = (self.shards.get_mut(&shard)?, recent.find_block(shard)?);
+        let (tail, (proof, summary)) = (self.shards.get(&shard)?, recent.find_block(shard)?);
         let stall_duration = self.epoch * STALL_EPOCH_PERCENTAGE / 100;
         // An older checkpoint means that this process is late with the seals, which is no stall.
         let is_newest = proof.header.height == tail.height;
@@ -336,11 +372,11 @@ impl TailLedger {
         let mut ranges = Vec::new();
         if is_stalled_since(tail.minted_at)
             && let Some(first_position) = recent.find_unlisted_start(minted_count)
+            && let Some(window) = self.find_receipt_window(&(first_position..minted_count))
         {
-            ranges = self
-                .receipt_leaves
-                .split_range(first_position..minted_count);
+            ranges = window.split_range(first_position..minted_count);
         }
+        let tail = self.shards.get_mut(&shard)?;
         let status = recent.find_minted_status(shard, summary);
         let tail_start = (tail.tail_start).max(status.map_or(0, |status| status.batch_count));
         tail.tail_start = tail_start;
