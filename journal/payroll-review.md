@@ -73,3 +73,21 @@ wages, which `--yes` must pay. Only the time differs, and December's wages are o
 then pays nothing, or is refused with `paid_wage_missing`. A memo that names the earlier month still needs an approval.
 
 The cost is that each review decodes every earlier wage of the wallet, also for a file of one row.
+
+## Files that are older than a payroll
+
+A new file is the employer's newest statement of each address, so the review looks for evidence against it. The file of an id that has run
+before is older than every later payroll, and shows nothing. For its due wages the review needs evidence for the address: the newest later
+payroll that may have the employee must have paid it. A later wage may be the employee's unless a name or a number shows otherwise, in the
+file or as stored at the first run. The rule also covers an appended row and a successor that continues the id.
+
+| Option | Verdict |
+|---|---|
+| Count an address that was first paid after the confirmation | The old rule. It missed a return to an older address, a later file without names, and an edited name |
+| Any later payroll needs an approval | Rejected: it stops the retry of one department after another has been paid |
+| Ignore a later wage whose address is in the file | Rejected: an employee with two rows can give up one address |
+| Apply the rule to new files too | Rejected: it refuses two groups without names that are paid in turn |
+
+Two cases still look like a leaver and a joiner, as they do in a first run. One is an employee without a number who changes both name and address.
+The other is a pair of files without names that share no address. The first version refused that too, but the fault tests repeat exactly such
+payrolls with `--yes`, as the manual of 0.4.0 allows, and nothing tells them from one group whose addresses have all changed.

@@ -11,6 +11,7 @@ mod dates;
 mod decisions;
 mod devices;
 mod expiries;
+mod former_addresses;
 mod gateway;
 mod harness;
 mod head_probes;

@@ -14,12 +14,7 @@ async fn plan_payroll(employer: &Device, id: &str, rows: &[(&str, &PaymentUri)])
     plan_wages(employer, id, rows, 5).await
 }
 
-pub async fn plan_wages(
-    employer: &Device,
-    id: &str,
-    rows: &[(&str, &PaymentUri)],
-    amount: u64,
-) -> PayrollPlan {
+pub fn build_named_wages(id: &str, rows: &[(&str, &PaymentUri)], amount: u64) -> NamedWages {
     let wages = rows.iter().zip(1..).map(|(&(name, payee), line_number)| {
         let wage = Wage {
             line_number,
@@ -35,10 +30,19 @@ pub async fn plan_wages(
             },
         )
     });
-    let wages = NamedWages {
+    NamedWages {
         wages: wages.collect(),
         has_unread_names: false,
-    };
+    }
+}
+
+pub async fn plan_wages(
+    employer: &Device,
+    id: &str,
+    rows: &[(&str, &PaymentUri)],
+    amount: u64,
+) -> PayrollPlan {
+    let wages = build_named_wages(id, rows, amount);
     let options = build_options(WaitTarget::Settled);
     (employer
         .plan_named_payroll(id.parse().ok(), wages, &options)

@@ -205,3 +205,25 @@ async fn refunded_wage_needs_an_approval_after_its_employee_has_changed_the_addr
     let refusal = PayrollControl::default().check_unattended_run(&unnamed, None);
     assert_eq!(refusal.unwrap_err().code(), "review_required");
 }
+
+/// A light wallet's run does not sync, so only the conflict of its head shows it the other payment.
+#[tokio::test(start_paused = true)]
+async fn confirmed_run_repays_no_wage_that_another_device_has_paid_since_its_plan() {
+    let world = World::start().await;
+    let phone = world.create_funded_wallet(100).await;
+    let (wages, options) = (build_wages(&world, [10]), build_amendment_options(None));
+    world.start_refunds(REMOTE_SHARD).await;
+    run_file(&phone, &wages, None).await.unwrap();
+    world.cut_off_chains(&[]);
+    world.wait_for_epochs(6).await;
+    let plan = phone.plan_payroll(ID.parse().ok(), wages, &options);
+    let (plan, tablet) = (plan.await.unwrap(), phone.copy_database());
+    let status = tablet.pay_member("by-hand", REMOTE_SHARD, 10).await;
+    assert_eq!((status, plan.due_count), (PaymentStatus::Settled, 1));
+    let result = phone.run_payroll(&plan, &options).await;
+    assert_eq!(
+        result.map_err(|error| error.code()),
+        Err("wage_paid_separately")
+    );
+    phone.verify_restore(90 - 2 * FEE).await;
+}

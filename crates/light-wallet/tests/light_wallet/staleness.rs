@@ -190,3 +190,15 @@ async fn clock_that_is_ahead_does_not_lengthen_an_invoice() {
         "epoch_count={epoch_count}"
     );
 }
+
+#[tokio::test(start_paused = true)]
+async fn clock_that_is_ahead_does_not_hide_a_repeated_payroll() {
+    let (world, options) = (World::start().await, Default::default());
+    let employer = world.create_funded_wallet(100).await;
+    let wages = crate::moves::build_wages(&world, 2);
+    let plan = employer.plan_payroll("wages".parse().ok(), wages.clone(), &options);
+    (employer.run_payroll(&plan.await.unwrap(), &options).await).unwrap();
+    (world.clock_offset_ms).store(6 * 24 * 3_600_000, Ordering::Relaxed);
+    let plan = employer.plan_payroll("again".parse().ok(), wages, &options);
+    assert_eq!(plan.await.unwrap().review.repeats_id.unwrap(), "wages");
+}

@@ -39,4 +39,6 @@ pub enum UncheckedCause {
     UnsentWage,
     #[error("the earlier payrolls are in a wallet that has moved to this one")]
     WalletMoved,
+    #[error("a later payroll has not paid this address, and may have paid its employee at another")]
+    LaterPayroll,
 }

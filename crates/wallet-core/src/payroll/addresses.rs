@@ -10,6 +10,7 @@ use super::{
     comparison::EmployeeWage,
     earlier::{EarlierPayroll, EarlierWage},
     inheritance::EmployeeAddresses,
+    later_payrolls::LaterPayrolls,
     matching::{Matching, PayrollFile},
     wage_index::WageIndex,
 };
@@ -117,12 +118,21 @@ pub(super) fn check_addresses<'a>(
         inherited_addresses: EmployeeAddresses::read_inherited(store)?,
     };
     let unsent_wages = UnsentWages::read(store, file, matching)?;
+    // The run of a predecessor precedes every payroll of this wallet.
+    let first_height = match store.is_payroll_inherited(&file.id)? {
+        true => Some(0),
+        false => store.read_run_height(&file.id)?,
+    };
+    let later_payrolls = LaterPayrolls::new(payrolls, &file.id, first_height, paired.wages);
     let mut checks = Vec::new();
     for (wage, previous) in pairs() {
         checks.push(
             match wage.is_due.then(|| checker.check_wage(wage, previous)) {
                 Some(AddressCheck::Current) if unsent_wages.may_replace(store, index, wage)? => {
                     Some(AddressCheck::Unchecked(UncheckedCause::UnsentWage))
+                }
+                Some(AddressCheck::Current) if later_payrolls.may_have_replaced_address(wage) => {
+                    Some(AddressCheck::Unchecked(UncheckedCause::LaterPayroll))
                 }
                 check => check,
             },

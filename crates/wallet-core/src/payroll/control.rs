@@ -2,11 +2,7 @@
 
 use shardnote_protocol::amount::Amount;
 
-use super::{
-    plan::PayrollPlan,
-    repetition::Repetition,
-    review::{LaterCause, PayrollReview},
-};
+use super::{plan::PayrollPlan, repetition::Repetition, review::PayrollReview};
 use crate::{
     error::{Result, ReviewCause, WalletError},
     revision::PlanDigest,
@@ -38,8 +34,8 @@ impl PayrollControl {
     /// Also fails if `plan` has a finding that no stated fact confirms. `doubtful_line_number` is the
     /// first line of its file whose text may change what the amounts mean.
     ///
-    /// A saved revision was confirmed by the run that saved it, so its repetition needs a control only for
-    /// an address that a later payroll has replaced, or may have.
+    /// The run that saved a revision has confirmed its amounts for good, and its addresses until another
+    /// payroll attempts a wage.
     pub fn check_unattended_run(
         &self,
         plan: &PayrollPlan,
@@ -49,18 +45,17 @@ impl PayrollControl {
         if self.approved_digest.is_some() || plan.due_count == 0 && plan.amends_revision.is_none() {
             return Ok(());
         }
-        if !plan.saves_revision {
-            let Some((line_number, cause)) = plan.review.later_finding else {
-                return Ok(());
-            };
-            let cause = match cause {
-                LaterCause::ChangedAddress => ReviewCause::ChangedAddress,
-                LaterCause::Unchecked(cause) => ReviewCause::Unchecked(cause),
-            };
+        let review = &plan.review;
+        let is_confirmed = !plan.saves_revision;
+        if is_confirmed && !review.has_later_payroll {
+            return Ok(());
+        }
+        let repetition = review.repetition.clone().filter(|_| !is_confirmed);
+        if let Some((line_number, cause)) = find_review_cause(review, repetition) {
             return Err(WalletError::ReviewRequired { line_number, cause });
         }
-        if let Some((line_number, cause)) = find_review_cause(&plan.review) {
-            return Err(WalletError::ReviewRequired { line_number, cause });
+        if is_confirmed {
+            return Ok(());
         }
         let outlier_line_number =
             (plan.review.outliers.first()).and_then(|outlier| outlier.wage.line);
@@ -76,10 +71,13 @@ impl PayrollControl {
 }
 
 /// Returns the line and the cause of the first finding that no total confirms.
-fn find_review_cause(review: &PayrollReview) -> Option<(u64, ReviewCause)> {
+fn find_review_cause(
+    review: &PayrollReview,
+    repetition: Option<Repetition>,
+) -> Option<(u64, ReviewCause)> {
     let change = (review.changed_addresses.first())
         .and_then(|change| Some((change.wage.line?, ReviewCause::ChangedAddress)));
-    let repetition = (review.repetition.clone()).map(
+    let repetition = repetition.map(
         |Repetition {
              id,
              wage_count,

@@ -101,7 +101,7 @@ pub(crate) async fn mark_wage_paid(
         allow_delay: true,
         ..options.clone()
     };
-    run_rounds(payer, id, read_work, 0, &options).await?;
+    run_rounds(payer, id, read_work, 0, false, &options).await?;
     let (id, part_index) = (id.clone(), wage.part_index);
     let part = payer
         .context

@@ -11,6 +11,7 @@ mod control;
 mod deadline;
 mod earlier;
 mod inheritance;
+mod later_payrolls;
 mod marks;
 mod matching;
 mod period;

@@ -12,7 +12,7 @@ use crate::{
     store::Store,
 };
 
-/// Refuses `rows` if they could pay a wage twice. It runs before and after the confirmation.
+/// Refuses `rows` if they could pay a wage twice. It runs before the confirmation, and again in the rounds.
 pub(super) fn check_earlier_payments(
     store: &Store,
     rows: &[Row],
@@ -31,7 +31,7 @@ pub(super) fn check_earlier_payments(
 }
 
 /// Nothing in a file tells a correction from the next pay period, unless this id has attempted the row.
-pub(super) fn check_other_payrolls(
+fn check_other_payrolls(
     store: &Store,
     id: &PaymentId,
     rows: &[Row],

@@ -13,6 +13,7 @@ use super::{
         pair_employees,
     },
     earlier::{EarlierPayroll, EarlierWage, list_earlier_payrolls},
+    later_payrolls::list_later_payrolls,
     matching::{Matching, PayrollFile},
     repetition::{Repetition, find_repetition},
     wage_index::WageIndex,
@@ -48,16 +49,9 @@ pub struct PayrollReview {
     pub repeats_id: Option<String>,
     #[serde(skip)]
     pub(super) repetition: Option<Repetition>,
-    /// The line and the cause of the first finding that is newer than the payroll's saved revision.
+    /// Whether another payroll has attempted a wage since the run that saved the newest revision.
     #[serde(skip)]
-    pub(super) later_finding: Option<(u64, LaterCause)>,
-}
-
-/// What a later payroll has done to the address of a due wage.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum LaterCause {
-    ChangedAddress,
-    Unchecked(UncheckedCause),
+    pub(super) has_later_payroll: bool,
 }
 
 shardnote_protocol::impl_redacted_debug!(PayrollReview);
@@ -100,8 +94,13 @@ pub(super) fn review_payroll(
     let checks = check_addresses(store, (file, matching), (&payrolls, &index), &paired)?;
 
     let describe = |wage: &EmployeeWage| wage.describe(store.account.genesis.id());
-    let repetition = find_repetition(&file.id, &due_rows, &payrolls, store.now_ms);
+    // The wages have the times of blocks, from which this machine's clock can differ.
+    let now_ms = store.read_cursor()?.timestamp_ms();
+    let repetition = find_repetition(&file.id, &due_rows, &payrolls, now_ms);
+    let revision_height = (store.list_revisions(&file.id)?.last()).map(|&(_, height)| height);
+    let confirmed_height = revision_height.or(store.read_run_height(&file.id)?);
     let mut review = PayrollReview {
+        has_later_payroll: !list_later_payrolls(&payrolls, &file.id, confirmed_height).is_empty(),
         previous_id: previous.map(|payroll| payroll.id.to_string()),
         unnamed_count: (previous_wages.iter().filter(|wage| wage.key.is_unknown())).count(),
         leavers: leavers.into_iter().map(describe).collect(),
@@ -111,27 +110,9 @@ pub(super) fn review_payroll(
     };
     (review.leavers).sort_by_cached_key(|wage| (wage.employee.name.clone(), wage.to.clone()));
     let highest_amount = previous_wages.iter().map(|wage| wage.amount).max();
-    let revision_height = (store.list_revisions(&file.id)?.last()).map(|&(_, height)| height);
-    let confirmed_height = revision_height.or(store.read_run_height(&file.id)?);
-    // An address that was first paid after the confirmation can be the new one of an unchecked wage.
-    let addresses: HashSet<_> = wages.iter().map(|wage| &wage.address).collect();
-    let has_later_address = (payrolls.iter().flat_map(|payroll| &payroll.wages)).any(|wage| {
-        Some(index.list_wages(&wage.address)[0].1.height) > confirmed_height
-            && !addresses.contains(&wage.address)
-    });
     let mut unchecked_lines = BTreeMap::<_, Vec<_>>::new();
     for ((wage, pair), check) in wages.iter().zip(&paired.previous_wages).zip(checks) {
         let mut previous_amount = pair.map(|pair| pair.amount);
-        let later_cause = match check {
-            Some(AddressCheck::Changed(newest)) if Some(newest.height) > confirmed_height => {
-                Some(LaterCause::ChangedAddress)
-            }
-            Some(AddressCheck::Unchecked(cause)) if has_later_address => {
-                Some(LaterCause::Unchecked(cause))
-            }
-            _ => None,
-        };
-        review.later_finding = (review.later_finding).or(wage.line_number.zip(later_cause));
         match check {
             None => continue,
             Some(AddressCheck::Current) => {}

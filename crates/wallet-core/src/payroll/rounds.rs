@@ -16,9 +16,18 @@ use crate::{
 
 /// Makes each of `jobs` skip once the facts from which its round was planned have changed. A job that
 /// loses its inputs during its proof runs again by itself.
-fn skip_outdated_jobs(store: &Store, id: &PaymentId, jobs: Vec<Job>) -> Result<Vec<Job>> {
+fn skip_outdated_jobs(
+    store: &Store,
+    id: &PaymentId,
+    jobs: Vec<Job>,
+    depends_on_other_payments: bool,
+) -> Result<Vec<Job>> {
     let read_version = |store: &Store, id: &PaymentId| -> Result<_> {
-        Ok((store.read_newest_revision(id)?, store.is_cancelled(id)?))
+        Ok((
+            store.read_newest_revision(id)?,
+            store.is_cancelled(id)?,
+            store.is_payroll_inherited(id)?,
+        ))
     };
     let (version, sequence) = (read_version(store, id)?, store.read_last_sequence()?);
     let is_id_derived = derive_registration_id(id).is_some();
@@ -28,6 +37,7 @@ fn skip_outdated_jobs(store: &Store, id: &PaymentId, jobs: Vec<Job>) -> Result<V
             // Rule LOCK-3: the revision is read in the same database transaction as the lock.
             if read_version(store, &id)? != version
                 || (is_id_derived && store.has_other_wage_after(&id, sequence)?)
+                || (depends_on_other_payments && store.has_other_payment_after(&id, sequence)?)
             {
                 return Ok(Step::Skip);
             }
@@ -39,11 +49,13 @@ fn skip_outdated_jobs(store: &Store, id: &PaymentId, jobs: Vec<Job>) -> Result<V
 
 /// Ends when `read_work` returns nothing to do and no barrier is due. Fails if no transaction has been
 /// saved for one anchor window. `remaining_split_count` limits the transactions without a wage.
+/// With `depends_on_other_payments`, no job runs after a payment that `read_work` has not seen.
 pub(super) async fn run_rounds(
     payer: &Payer,
     id: &PaymentId,
     read_work: impl Fn(&Store) -> Result<PayrollWork> + MaybeSendSync + 'static,
     mut remaining_split_count: usize,
+    depends_on_other_payments: bool,
     options: &PaymentOptions,
 ) -> Result<()> {
     let (read_work, timing) = (Arc::new(read_work), &payer.context.genesis().timing);
@@ -67,7 +79,7 @@ pub(super) async fn run_rounds(
             }
             let jobs = backend.plan_payroll_round(store, &work, round_options)?;
             Ok(Some((
-                skip_outdated_jobs(store, &work.id, jobs)?,
+                skip_outdated_jobs(store, &work.id, jobs, depends_on_other_payments)?,
                 remaining_counts,
                 store.read_cursor()?.timestamp_ms(),
             )))
@@ -108,5 +120,5 @@ pub(crate) async fn run_barriers(
         outputs: Vec::new(),
     };
     // Without splits, each barrier spends any note, and costs exactly one fee.
-    run_rounds(payer, id, move |_| Ok(work.clone()), 0, options).await
+    run_rounds(payer, id, move |_| Ok(work.clone()), 0, false, options).await
 }

@@ -3,12 +3,8 @@
 use std::sync::Arc;
 
 use super::{
-    deadline::Deadline,
-    matching::Matching,
-    plan::PayrollPlan,
-    replacements::{check_earlier_payments, check_other_payrolls},
-    revisions::select_revision,
-    rounds::run_rounds,
+    deadline::Deadline, matching::Matching, plan::PayrollPlan,
+    replacements::check_earlier_payments, revisions::select_revision, rounds::run_rounds,
 };
 use crate::{
     error::{ErrorKind, Result, WalletError},
@@ -73,26 +69,35 @@ async fn pay_due_wages(payer: &Payer, plan: &PayrollPlan, options: &PaymentOptio
         let (matching, rows) = (Matching::new(store, &file)?, &file.rows);
         select_revision(store, &file, &matching, amends_revision)?;
         check_earlier_payments(store, rows, &matching, file.is_id_derived, repay_refunded)?;
+        // No payment can have replaced a wage that was never due before.
+        let is_repetition =
+            store.read_run_height(&file.id)?.is_some() || store.is_payroll_inherited(&file.id)?;
         store.record_payroll_run(&file.id, &file.digests)?;
         store.update_intent(&file.id, |intent| intent.is_withdrawn = false)?;
-        matching.record_employees(store, &file, true)
+        matching.record_employees(store, &file, true)?;
+        Ok((
+            is_repetition && !repay_refunded,
+            store.read_last_sequence()?,
+        ))
     });
-    registration.await?;
+    let (checks_replacements, checked_sequence) = registration.await?;
     // The plan has not priced a later refund, so no prompt, limit or approval covers its repayment.
     let retried_commitments = plan.retried_commitments.clone();
     let (file, saves_revision) = (Arc::clone(&plan.file), plan.saves_revision);
     let read_work = move |store: &Store| {
         let (matching, rows) = (Matching::new(store, &file)?, &file.rows);
         let revision = select_revision(store, &file, &matching, amends_revision)?;
-        if file.is_id_derived {
-            check_other_payrolls(store, &file.id, rows, &matching)?;
-        }
         // A move into this wallet may have ended since the plan.
         let due_rows = matching.list_due_rows(rows).map(|(row, _)| row);
         store.check_wages_not_inherited(&file.id, due_rows)?;
         let outputs = matching.list_due_outputs(store, rows, |wage| {
             (wage.output).is_some_and(|(commitment, _)| retried_commitments.contains(&commitment))
         })?;
+        // A light wallet learns of another device's payment only from the conflict of an earlier round.
+        let may_be_replaced = checks_replacements
+            && !outputs.is_empty()
+            && store.has_other_payment_after(&file.id, checked_sequence)?;
+        check_earlier_payments(store, rows, &matching, file.is_id_derived, !may_be_replaced)?;
         Ok(PayrollWork {
             id: file.id.clone(),
             // Rule LOCK-12: the plan omits a revision that the wallet cannot pay for.
@@ -102,5 +107,13 @@ async fn pay_due_wages(payer: &Payer, plan: &PayrollPlan, options: &PaymentOptio
     };
     let payout_count = plan.due_count.div_ceil(Operation::MAX_OUTPUT_COUNT);
     let split_count = plan.quote.transaction_count.saturating_sub(payout_count);
-    run_rounds(payer, &plan.id, read_work, split_count, options).await
+    run_rounds(
+        payer,
+        &plan.id,
+        read_work,
+        split_count,
+        checks_replacements,
+        options,
+    )
+    .await
 }

@@ -14,7 +14,7 @@ use crate::{
     intent::IntentState,
     payment::{FIRST_WAGE_PART_INDEX, Payment},
     revision::compute_wage_digest,
-    status::PaymentStatus,
+    status::{Direction, PaymentStatus},
     storage::SqlTransaction,
 };
 
@@ -239,6 +239,16 @@ impl Store<'_> {
             "SELECT 1 FROM payments WHERE sequence > ?1 AND +id != ?2 AND +part_index >= ?3",
             &[&sequence, &Blob(id), &FIRST_WAGE_PART_INDEX],
         )
+    }
+
+    /// Tells whether an entry after `sequence` pays someone under another id than `id`.
+    pub(crate) fn has_other_payment_after(&self, id: &PaymentId, sequence: u64) -> Result<bool> {
+        let payments: Vec<Payment> = self.sql.query_rows(
+            "SELECT payment FROM payments WHERE sequence > ?1 AND +id != ?2",
+            &[&sequence, &Blob(id)],
+            |row| row.get_blob(0),
+        )?;
+        Ok((payments.iter()).any(|payment| payment.direction == Direction::Outgoing))
     }
 
     /// Returns the wallet's own payments under other ids than `id` that have not failed.
