@@ -38,3 +38,18 @@ reasoning, and only the chosen ones were built.
 | A thief interrupts a real move into the stolen wallet | Pass no incomplete predecessor to a new mnemonic; pass it, and let the user close it | Close. The first lets an honest chain of two moves pay an id twice. After the move has ended, the old wallet adds no predecessor |
 | Markers that 0.4.0 stored | Keep them until the user closes them; delete them | Delete. Nothing tells a forged one from a real one, and a restore must ignore the old memo anyway |
 | The old wallet has no money for a fee | Let the successor pay that fee; fail | Fail, as before. The successor usually has no money either, and would send it to a wallet that a thief may hold |
+
+## The invariant
+
+Once a move has ended, all copies of both wallets together pay each id at most once. Copies share only the ledger, and a payer needs no fence.
+So one mechanism carries this in each wallet: a saved transaction shows the move, and then every note or head that an earlier view has is spent.
+
+| Wallet | Shows the move | Spends the earlier views |
+|---|---|---|
+| The old one | The id of the forwarding payment | That payment, which takes the whole balance |
+| A light successor | The record of an incomplete move, or the forwarded money | Each of its records, through the head |
+| A scan successor | The forwarded money, or else that record | Its sweeps, which follow |
+
+Each bug of this kind was a path that omitted one of the two, or had them in the other order. Both need a fee, which gives the two open cases:
+[neither wallet has one](bugs/move-without-fee-pays-twice.md), and [a light successor lacks one](bugs/light-successor-pays-id-during-move.md) during an
+interruption. In both, `move` has not reported success.

@@ -25,3 +25,5 @@ share only the ledger, and the old wallet could write nothing there. Two remedie
 - **No fix can exist** while neither wallet has a fee. Nothing is then written, so every other copy of both wallets has exactly the state that it
   would have without the command, and must pay as it would then. The command fails, and both of its directories refuse ids.
   `other_copies_of_two_empty_wallets_pay_an_id_once_after_a_failed_move` is expected to fail.
+  A marker in the requests that the two directories issue afterwards would pass that test, but money to any earlier address would still show nothing.
+  Only a transaction without a fee could, and anyone could send those without limit.

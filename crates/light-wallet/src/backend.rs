@@ -481,6 +481,15 @@ impl Backend for LightBackend {
         Box::pin(self.update_cursor())
     }
 
+    fn look_for_predecessor(&self) -> BoxFuture<'_, Result<()>> {
+        Box::pin(async {
+            if (self.context().read_store(plan::has_only_unsynced_funds)).await? {
+                self.sync_before_spend().await?;
+            }
+            Ok(())
+        })
+    }
+
     /// Rule PRIV-3: a head is undecided for equally long whichever shard its transaction pays.
     fn refresh_outcomes(&self) -> BoxFuture<'_, Result<()>> {
         Box::pin(async {

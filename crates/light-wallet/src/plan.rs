@@ -13,7 +13,7 @@ use shardnote_protocol::{
 };
 use shardnote_wallet_core::{
     error::{Result, WalletError},
-    payment::derive_history_id,
+    payment::{Payment, derive_history_id},
     plan::{DueRequest, Operation, Plan, ReservedPlan, Step, generate_payment_id},
     revision::PayrollRecord,
     store::{ReservationTerms, Resource, Store, sql::Blob},
@@ -26,6 +26,10 @@ use crate::{
     payers::encode_unsaved_names,
     state::{LightState, read_next_head_tag},
 };
+
+/// Bounds the read of [`has_only_unsynced_funds`]. A wait syncs every 30 epochs, so it finds far fewer payments
+/// of a wallet that had no money.
+const MAX_UNSYNCED_PAYMENT_COUNT: usize = 64;
 
 /// The head, and the largest of the other notes.
 pub(crate) struct Holdings {
@@ -64,6 +68,22 @@ impl Holdings {
             note_values: &self.values,
         }
     }
+}
+
+/// Rule MOVE-5: tells whether only the payments that waits have found since the last complete sync cover a
+/// fee. The wallet may then have had no money with which a move into it could spend its head.
+pub(crate) fn has_only_unsynced_funds(store: &Store) -> Result<bool> {
+    let synced_ms = store.read_synced_block()?.timestamp_ms;
+    let newest_income: Vec<Payment> = store.sql.query_rows(
+        "SELECT payment FROM payments WHERE id IS NULL ORDER BY sequence DESC LIMIT ?1",
+        &[&MAX_UNSYNCED_PAYMENT_COUNT],
+        |row| row.get_blob(0),
+    )?;
+    let unsynced_total = (newest_income.iter())
+        .filter(|payment| payment.timestamp_ms > synced_ms)
+        .fold(0, |total, payment| payment.amount.saturating_add(total));
+    let balance = store.compute_balance()?.private.0;
+    Ok(unsynced_total > 0 && balance.saturating_sub(unsynced_total) < store.account.genesis.fee.0)
 }
 
 /// Reserves the transaction of `request`, or asks for the sweep that must precede it. Only a

@@ -109,6 +109,11 @@ pub trait Backend: MaybeSendSync {
     /// Moves the cursor to the newest anchor, under which every stored note has a path.
     fn prepare_spend(&self) -> BoxFuture<'_, Result<()>>;
 
+    /// Rule MOVE-5: syncs if a payment of a chosen id could miss a move into this wallet without a conflict.
+    fn look_for_predecessor(&self) -> BoxFuture<'_, Result<()>> {
+        Box::pin(async { Ok(()) })
+    }
+
     /// Stores the outcomes of the wallet's own transactions that [`Self::prepare_spend`] does not find.
     fn refresh_outcomes(&self) -> BoxFuture<'_, Result<()>> {
         Box::pin(async { Ok(()) })

@@ -17,8 +17,6 @@ use super::{
     secrets,
 };
 
-const NOT_MOVED_MESSAGE: &str = "this move has not taken effect, because no money covers the fee of the transaction that tells all copies; pay five fees to the new wallet if it has no money, and otherwise to the old one, and repeat this command. Until then, or until `move --close-incomplete` there, the new directory pays no id and no invoice";
-
 #[derive(Args)]
 #[command(group = ArgGroup::new("destination").required(true).multiple(true))]
 pub(super) struct MoveArguments {
@@ -162,6 +160,18 @@ async fn forward_income(
     }
 }
 
+fn describe_failed_move(report: &MoveReport) -> String {
+    let remedy = match report.is_supplied_fee_spent {
+        true => {
+            "another copy of the old wallet has spent the fee that the new one supplies only once, so pay two fees to the old wallet"
+        }
+        false => "pay five fees to the new wallet if it has no money, and otherwise to the old one",
+    };
+    format!(
+        "this move has not taken effect, because no money covers the fee of the transaction that tells all copies; {remedy}, and repeat this command. Until then, or until `move --close-incomplete` in the new directory, that one pays no id and no invoice"
+    )
+}
+
 fn build_move_report(successor: &Wallet, directory: &Path, report: &MoveReport) -> Report {
     let (directory, shard) = (directory.to_string_lossy(), successor.shard());
     let fee = successor.genesis().fee;
@@ -171,7 +181,7 @@ fn build_move_report(successor: &Wallet, directory: &Path, report: &MoveReport) 
              Old addresses and tills still pay the old wallet. Repeat this command to forward that income.\n",
             report.moved
         ),
-        false => format!("error: {NOT_MOVED_MESSAGE}\n"),
+        false => format!("error: {}\n", describe_failed_move(report)),
     };
     if report.outflow.moved_elsewhere.0 > 0 {
         text += &format!(
@@ -239,7 +249,7 @@ fn build_move_report(successor: &Wallet, directory: &Path, report: &MoveReport) 
     let mut json = json!(report);
     json["directory"] = json!(directory);
     if !report.has_moved {
-        json["error"] = json!(NOT_MOVED_MESSAGE);
+        json["error"] = json!(describe_failed_move(report));
         json["error_code"] = json!(WalletError::InsufficientPrivateFunds { fee }.code());
     }
     Report::new(json, text).with_success(report.has_moved)

@@ -484,7 +484,7 @@ async fn wallets_of_a_move_without_a_fee_pay_an_id_once() {
     );
     start_move(&old, &new).await;
     let report = continue_move(&old, &new).await;
-    assert!(!report.has_moved && !report.has_incomplete_move);
+    assert!(!report.has_moved && !report.has_incomplete_move && !report.is_supplied_fee_spent);
     (world.pay_request(&new.issue_request(RequestKind::Standing).await, 100)).await;
     world.pay_request(&request, 100).await;
     assert_eq!(try_payment(&old, "rent", &member).await, "wallet_moved");
@@ -547,12 +547,10 @@ async fn successor_supplies_the_fee_of_a_move_once() {
         thief.pay_member("theft", HOME_SHARD, 1).await,
         PaymentStatus::Settled
     );
-    assert!(!continue_move(&old, &new).await.has_moved);
-    assert!(
-        !continue_move(&old, &restore_device(&new).await)
-            .await
-            .has_moved
-    );
+    for device in [&new, &restore_device(&new).await] {
+        let report = continue_move(&old, device).await;
+        assert!(!report.has_moved && report.is_supplied_fee_spent);
+    }
     let (copy, member) = (restore_device(&new).await, world.create_payee(HOME_SHARD));
     let mut history = copy.read_history().await;
     history.retain(|line| line.starts_with("outgoing"));
@@ -748,6 +746,106 @@ async fn prompt_of_a_scan_successor_pays_no_id_that_it_has_inherited_meanwhile()
         prompt.pay(&rent, &options).await.unwrap_err().code(),
         "inherited_id"
     );
+}
+
+/// Interrupts a move of `old` to a light wallet without a fee for spending its head. Returns another device
+/// of that successor, which has found only a later payment, by a wait.
+async fn fund_device_during_move(old: &Device) -> Device {
+    let new = old.world.create_wallet().await;
+    let tablet = new.copy_database();
+    interrupt_move(old, &new).await;
+    let (entry, invoice) = (tablet.issue_entry(RequestKind::Invoice, None).await).unwrap();
+    let wait = tablet.watch_request(entry.id.parse().unwrap(), 20 * EPOCH, |_| {});
+    let (result, ()) = tokio::join!(wait, old.world.pay_request(&invoice, 20));
+    result.unwrap();
+    assert_eq!(tablet.get_balance().await.unwrap().private.0, 20);
+    tablet
+}
+
+/// Pays `payee` 5 without a chosen id, and returns the status or the error code.
+async fn try_default_payment(device: &Device, payee: &PaymentUri) -> String {
+    let request = PaymentRequest {
+        id: device.select_payment_id(payee).await.unwrap(),
+        ..PaymentRequest::new(Operation::Private(vec![payee.plan_output(5)]))
+    };
+    (device.pay(&request, &PaymentOptions::default()).await).map_or_else(
+        |error| error.code().into(),
+        |outcome| outcome.status.to_string(),
+    )
+}
+
+#[tokio::test(start_paused = true)]
+async fn device_that_only_a_wait_has_funded_pays_no_id_during_an_interrupted_move() {
+    for has_spent_head in [false, true] {
+        let world = World::start().await;
+        let old = world.create_funded_wallet_of(WalletKind::Scan, 100).await;
+        let member = world.create_payee(HOME_SHARD);
+        assert_eq!(try_payment(&old, "rent", &member).await, "settled");
+        let tablet = fund_device_during_move(&old).await;
+        if has_spent_head {
+            assert_eq!(try_default_payment(&tablet, &member).await, "settled");
+        }
+        assert_eq!(
+            try_payment(&tablet, "rent", &member).await,
+            "move_incomplete"
+        );
+    }
+}
+
+/// A sync before each invoice would add one to the first payment of every new member.
+///
+/// Trigger: A `move` to a light wallet without money is interrupted, and another device of it gets money through a wait.
+/// Effect: Until its next sync, that device pays an invoice that the old wallet has paid, unless the payment has `--id`.
+/// Severity: Loss.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "both wallets have paid the invoice")]
+async fn device_that_only_a_wait_has_funded_pays_no_invoice_during_an_interrupted_move() {
+    let world = World::start().await;
+    let old = world.create_funded_wallet_of(WalletKind::Scan, 100).await;
+    let invoice = PaymentUri {
+        kind: RequestKind::Invoice,
+        ..world.create_payee(HOME_SHARD)
+    };
+    assert_eq!(try_default_payment(&old, &invoice).await, "settled");
+    let tablet = fund_device_during_move(&old).await;
+    let result = try_default_payment(&tablet, &invoice).await;
+    assert_ne!(result, "settled", "both wallets have paid the invoice");
+    assert_eq!(result, "move_incomplete");
+}
+
+/// A thief has moved all the money, so no forwarded note tells the copy of the move. The copy builds its
+/// payment between the sweeps and the record of the ids, which spends only the smaller swept note.
+#[tokio::test(start_paused = true)]
+async fn copy_that_syncs_after_the_sweeps_of_a_move_pays_no_inherited_id() {
+    let (world, options) = (World::start().await, PaymentOptions::default());
+    let old = world.create_funded_wallet_of(WalletKind::Scan, 100).await;
+    let new = world.create_funded_wallet_of(WalletKind::Scan, 10).await;
+    let income = new.read_default_request().await.unwrap().plan_output(10);
+    world.save_transactions([world.build_transaction(HOME_SHARD, vec![income; 9])]);
+    assert_eq!(
+        old.pay_member("rent", HOME_SHARD, 50).await,
+        PaymentStatus::Settled
+    );
+    move_wallet(&old.copy_database(), WalletKind::Scan).await;
+    let copy = restore_device(&new).await;
+    let rent = copy.build_payment("rent", HOME_SHARD, 50);
+    start_move(&old, &new).await;
+    let prove_after_sweeps = async {
+        while copy.sweeper().count_notes().await.unwrap() > 2 {
+            tokio::time::sleep(EPOCH / 100).await;
+            copy.sync().await.unwrap();
+        }
+        copy.prove_transaction(&rent, &options).await
+    };
+    let (report, proven) = tokio::join!(continue_move(&old, &new), prove_after_sweeps);
+    assert!(report.has_moved);
+    if let Ok(proven) = proven {
+        (copy.submit_transaction(proven.unwrap(), &options).await).unwrap();
+        world.wait_for_epochs(3).await;
+    }
+    copy.sync().await.unwrap();
+    let result = copy.pay(&rent, &options).await;
+    assert_eq!(result.map_err(|error| error.code()), Err("inherited_id"));
 }
 
 /// Neither wallet can write to the ledger, so their other copies see the same as without the command.

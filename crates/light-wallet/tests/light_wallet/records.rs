@@ -62,10 +62,13 @@ async fn new_invoice_is_paid_and_spendable_without_a_sync() {
             pay_amid_traffic(&world, shard, invoice)
         });
         assert!(delay.await.unwrap() < EPOCH * 11 / 10);
-        assert_eq!(
-            phone.pay_member("all", REMOTE_SHARD, 50 - FEE).await,
-            Settled
-        );
+        // Rule MOVE-5: a chosen id would need a sync, because the wallet had no money at its last one.
+        let payment = shardnote_wallet_core::PaymentRequest {
+            id_origin: shardnote_wallet_core::PaymentIdOrigin::Generated,
+            ..phone.build_payment("all", REMOTE_SHARD, 50 - FEE)
+        };
+        let options = crate::harness::build_options(shardnote_wallet_core::WaitTarget::Settled);
+        assert_eq!(phone.pay(&payment, &options).await.unwrap().status, Settled);
         let mut methods = Vec::from_iter(world.take_calls().iter().map(|call| call.method));
         methods.retain(|method| !["GetFence", "GetSpendContext"].contains(method));
         assert_eq!(methods, ["StreamRecords", "SubmitAndFollow"]);

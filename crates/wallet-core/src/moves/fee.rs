@@ -29,6 +29,11 @@ fn select_fee_id(
     }
 }
 
+/// Tells whether the successor with `store` has paid `predecessor` the fee, which it does only once.
+pub(super) fn is_fee_supplied(store: &Store, predecessor: Predecessor) -> Result<bool> {
+    Ok(select_fee_id(store, predecessor)?.1.is_some())
+}
+
 /// Unless the ledger has a move of `wallet`, makes the directory of `successor` refuse ids, and pays
 /// `wallet` the smallest amount that it can forward. Tells whether that has arrived during the call.
 pub(super) async fn supply_missing_fee(

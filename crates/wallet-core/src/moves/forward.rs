@@ -88,7 +88,10 @@ pub(super) async fn forward_money(
         }
         let has_paid = is_forwardable(balance, wallet.genesis().fee.0);
         if has_paid {
-            announce_move(payer, successor, options).await?;
+            // A light device whose notes suffice pays without reading the forwarded money.
+            if successor.context.account.is_light() {
+                announce_move(payer, successor, options).await?;
+            }
             forward_balances(wallet, target, balance, &memo, options).await?;
         }
         if !wait_for_forwarded_money(payer, successor, options).await? && !has_paid {
@@ -124,6 +127,8 @@ pub(super) async fn complete_inheritance(
     let predecessor = Predecessor::from_account(&payer.context.account);
     let has_ended = (successor.context).read_store(move |store| store.has_move_ended(predecessor));
     if !has_ended.await? && !successor.context.account.is_light() {
+        sync_past_fence(successor, options).await?;
+        announce_move(payer, successor, options).await?;
         spend_earlier_notes(successor, options).await?;
     }
     let write = move |store: &Store| store.write_predecessor(predecessor, false);
@@ -131,8 +136,8 @@ pub(super) async fn complete_inheritance(
 }
 
 /// Rule MOVE-5: a copy of a scan wallet pays without a fence, and no lock stands for an inherited id. So the
-/// successor sweeps each of its notes, and whatever was built from a view before the move conflicts. The
-/// record of the ids spends a sole note.
+/// successor sweeps each of its notes once the ledger shows the move, and whatever was built from a view
+/// without the move conflicts. The record of the ids spends a sole note.
 async fn spend_earlier_notes(successor: &Payer, options: &PaymentOptions) -> Result<()> {
     let (fee, mut conflicts) = (
         successor.context.genesis().fee.0,
@@ -189,12 +194,9 @@ fn is_forwardable(balance: Balance, fee: u64) -> bool {
     balance.private.0 > fee || balance.clear.0 > 2 * fee
 }
 
-/// Rule MOVE-5: a light device whose notes suffice pays without reading the forwarded money. So a light
-/// successor that has money first spends its head for the record of an incomplete move.
+/// Rule MOVE-5: saves the record of an incomplete move in a `successor` that has a fee, unless its ledger
+/// already shows the move. In a light wallet, that spends the head.
 async fn announce_move(payer: &Payer, successor: &Payer, options: &PaymentOptions) -> Result<()> {
-    if !successor.context.account.is_light() {
-        return Ok(());
-    }
     let predecessor = Predecessor::from_account(&payer.context.account);
     let record_move = move |store: &Store| {
         let has_fee = store.compute_balance()?.private >= store.account.genesis.fee;

@@ -5,7 +5,10 @@ use std::sync::Arc;
 use serde::Serialize;
 use shardnote_protocol::{amount::Amount, chain::ShardId, text::PaymentId};
 
-use super::{IncomeSource, RepaidWage, sources::list_income_sources, wages::list_refunded_wages};
+use super::{
+    IncomeSource, RepaidWage, fee::is_fee_supplied, sources::list_income_sources,
+    wages::list_refunded_wages,
+};
 use crate::{
     account::Account,
     error::Result,
@@ -22,6 +25,10 @@ pub struct MoveReport {
     /// Rule MOVE-5: whether the ledger shows the move to every copy of both wallets. Otherwise neither
     /// wallet could pay the fee, and their other copies are still independent.
     pub has_moved: bool,
+    /// Whether another copy of the old wallet has spent the fee that the successor has supplied, so that
+    /// only money in the old wallet can pay for the move.
+    #[serde(skip)]
+    pub is_supplied_fee_spent: bool,
     /// That of the successor.
     pub shard: ShardId,
     /// What all calls together have paid to the successor.
@@ -136,9 +143,14 @@ pub(super) async fn read_report(
     let predecessor = Predecessor::from_account(&payer.context.account);
     let read_successor = move |store: &Store| {
         let has_incomplete_move = store.has_other_incomplete_move(predecessor)?;
-        Ok((store.count_unsaved_digests()?, has_incomplete_move))
+        let is_fee_spent = !is_inherited && is_fee_supplied(store, predecessor)?;
+        Ok((
+            store.count_unsaved_digests()?,
+            has_incomplete_move,
+            is_fee_spent,
+        ))
     };
-    let (unsaved_id_count, has_incomplete_move) =
+    let (unsaved_id_count, has_incomplete_move, is_supplied_fee_spent) =
         successor.context.read_store(read_successor).await?;
     let successor = Arc::clone(&successor.context.account);
     let read_predecessor = move |store: &Store| {
@@ -146,6 +158,7 @@ pub(super) async fn read_report(
         let payroll_ids = store.list_unfinished_payrolls()?;
         Ok(MoveReport {
             has_moved: is_inherited && (moved.0 > 0 || unsaved_id_count == 0),
+            is_supplied_fee_spent,
             shard: successor.shard,
             moved,
             outflow: read_outflow(store, Some(&successor))?,
