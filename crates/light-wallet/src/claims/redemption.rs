@@ -52,7 +52,7 @@ pub(super) enum CodeState {
 }
 
 /// Syncs the wallet of a code.
-pub(super) async fn fetch_code_state(wallet: &Wallet) -> Result<CodeState> {
+async fn fetch_code_state(wallet: &Wallet) -> Result<CodeState> {
     let is_stale = wallet.sync().await?.is_stale;
     let payments = wallet.list_payments().await?;
     let is_funded = !payments.is_empty();
@@ -160,9 +160,22 @@ impl Claims<'_> {
         first_error.map_or(Ok(()), Err)
     }
 
-    pub(super) async fn open_code(&self, code: &ClaimCode) -> Result<Wallet> {
-        let method =
-            check_operator_count(self.network).map_or(ReadMethod::Scan, |()| ReadMethod::Query);
+    /// Restores the wallet of `code` by queries. It scans if the network has too few operators for those, or
+    /// if they fail in a scan wallet, which needs only one gateway.
+    pub(super) async fn restore_code(&self, code: &ClaimCode) -> Result<(Wallet, CodeState)> {
+        if check_operator_count(self.network).is_ok() {
+            let wallet = self.open_code(code, ReadMethod::Query).await?;
+            match fetch_code_state(&wallet).await {
+                Err(error) if error.is_gateway_failure() && !self.wallet.is_light() => {}
+                state => return Ok((wallet, state?)),
+            }
+        }
+        let wallet = self.open_code(code, ReadMethod::Scan).await?;
+        let state = fetch_code_state(&wallet).await?;
+        Ok((wallet, state))
+    }
+
+    async fn open_code(&self, code: &ClaimCode, method: ReadMethod) -> Result<Wallet> {
         let wallet = self.wallet.open_temporary_wallet(
             (code.derive_wallet_secret(), code.shard),
             (self.network.clone(), (self.create_storage)()?),
@@ -184,13 +197,18 @@ impl Claims<'_> {
         wait_target: WaitTarget,
         options: &PaymentOptions,
     ) -> Result<Redemption> {
-        let wallet = self.open_code(code).await?;
+        let (wallet, first_state) = self.restore_code(code).await?;
+        let mut first_state = Some(first_state);
         let options = PaymentOptions {
             wait_target: WaitTarget::Settled,
             ..options.clone()
         };
         for _ in 0..MAX_ROUND_COUNT {
-            let amount = match fetch_code_state(&wallet).await? {
+            let state = match first_state.take() {
+                Some(state) => state,
+                None => fetch_code_state(&wallet).await?,
+            };
+            let amount = match state {
                 CodeState::Spent(payment) if self.is_paid_to_wallet(&payment) => {
                     return Ok(Redemption {
                         amount: Amount(payment.amount),

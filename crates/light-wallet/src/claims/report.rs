@@ -15,7 +15,7 @@ use utoipa::ToSchema;
 use super::{
     ClaimCode, ClaimSetId, Claims,
     code::{CodeDeriver, transform_in_parallel},
-    redemption::{CodeState, fetch_code_state},
+    redemption::CodeState,
 };
 
 /// What has become of a funded code.
@@ -255,7 +255,7 @@ impl Claims<'_> {
                 continue;
             }
             let codes = self.derive_codes(id, std::slice::from_ref(entry)).await?;
-            match fetch_code_state(&self.open_code(&codes[0]).await?).await? {
+            match self.restore_code(&codes[0]).await?.1 {
                 CodeState::Open(value) => entry.value = entry.amount.min(value),
                 CodeState::InTransit(payment) => {
                     entry.status = ClaimStatus::InTransit;

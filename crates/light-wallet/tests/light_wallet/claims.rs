@@ -568,3 +568,19 @@ async fn move_reports_the_open_codes_and_the_tills_that_it_leaves() {
     assert_eq!(report.open_claim_count, 2);
     assert_eq!(report.active_tills, ["front"]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn scan_wallets_redeem_and_reclaim_through_one_gateway() {
+    let world = World::start().await;
+    let issuer = (world.create_funded_wallet_of(WalletKind::Scan, BALANCE)).await;
+    let member = create_remote_member(&world, WalletKind::Scan).await;
+    fund_codes(&issuer, 0..2).await.unwrap();
+    let code = fetch_code(&issuer, 0).await;
+    world.set_all_faults(Some(crate::gateway::Fault::Unreachable));
+    world.set_fault(0, None);
+    assert_eq!(redeem_code(&member, &code).await.unwrap().amount.0, 10);
+    let (claims, id) = (get_claims(&issuer), ClaimSetId::default());
+    let options = PaymentOptions::default();
+    let result = claims.reclaim_codes(&id, None, &options, |_| {}).await;
+    assert_eq!(result.unwrap().reclaimed.0, 11);
+}
