@@ -24,6 +24,8 @@ const COLUMNS: &str =
 /// A [`Spending`] in the form that is stored.
 pub(super) struct Terms {
     digest: [u8; 32],
+    /// That of the same request with a fixed amount, under which release 0.4.0 has stored either.
+    fixed_amount_digest: [u8; 32],
     path: String,
     payment_id: String,
     amount: i64,
@@ -103,6 +105,8 @@ impl Terms {
     pub fn new(mut spending: Spending, path: &str) -> Result<Self, HttpError> {
         spending.payees.sort();
         let (payment_id, payees) = (spending.id.to_string(), json!(spending.payees).to_string());
+        let fixed_amount_digest =
+            Digest::from_value("shardnote 4 spending terms", &(path, &payment_id, &payees));
         // The whole balance changes with each incoming payment, so its amount is not among the terms.
         let digest = if spending.is_whole_balance {
             let payees =
@@ -112,10 +116,11 @@ impl Terms {
                 &(path, &payment_id, payees),
             )
         } else {
-            Digest::from_value("shardnote 4 spending terms", &(path, &payment_id, &payees))
+            fixed_amount_digest
         };
         Ok(Self {
             digest: digest.0,
+            fixed_amount_digest: fixed_amount_digest.0,
             path: path.into(),
             payment_id,
             amount: i64::try_from(spending.due_amount.max(spending.fees).0)
@@ -151,6 +156,7 @@ pub(super) fn judge_spending(
 ) -> Result<Verdict, HttpError> {
     let Terms {
         digest: terms_digest,
+        fixed_amount_digest,
         path,
         payment_id,
         amount,
@@ -165,10 +171,11 @@ pub(super) fn judge_spending(
     let known_approval = connection.query_row(
         &format!(
             "SELECT {COLUMNS} FROM approvals
-             WHERE terms_digest = ? AND expires_at_ms > ? AND (amount >= ? OR is_whole_balance OR status = 'rejected')
+             WHERE terms_digest IN (?1, ?2) AND expires_at_ms > ?3
+                 AND (status = 'rejected' OR terms_digest = ?1 AND (amount >= ?4 OR is_whole_balance))
              ORDER BY status = 'rejected' DESC, status = 'approved' DESC"
         ),
-        params![terms_digest, now_ms, amount],
+        params![terms_digest, fixed_amount_digest, now_ms, amount],
         read_row,
     );
     if let Some(Approval { id, status, .. }) = known_approval.optional()? {

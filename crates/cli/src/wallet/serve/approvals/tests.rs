@@ -138,6 +138,26 @@ fn fees_count_and_the_whole_balance_needs_an_approval() {
     assert_eq!(fixture.judge(paid_spending).unwrap(), Verdict::Allowed);
 }
 
+/// Release 0.4.0 has stored a request for the whole balance like one for that amount.
+#[test]
+fn rejection_of_the_whole_balance_outlasts_the_upgrade() {
+    for status in [ApprovalStatus::Rejected, ApprovalStatus::Approved] {
+        let fixture = Fixture::new();
+        let build_old_spending = || build_spending("all", &[("x", 500)]);
+        let id = fixture.open_approval(build_old_spending());
+        fixture.decide(&id, status, 2).unwrap();
+        let verdict = fixture.judge(Spending {
+            is_whole_balance: true,
+            ..build_old_spending()
+        });
+        match status {
+            ApprovalStatus::Rejected => assert_eq!(verdict.unwrap(), Verdict::Rejected(id)),
+            // Its approver has not allowed the amount to grow.
+            _ => assert!(matches!(verdict.unwrap(), Verdict::Pending(_))),
+        }
+    }
+}
+
 #[test]
 fn approval_covers_only_its_terms() {
     let mut fixture = Fixture::new();
