@@ -12,7 +12,9 @@ use shardnote_wallet::{
 };
 use shardnote_wallet_core::{Wallet, payment::derive_payment_id};
 
-use super::{build_invoice_payment, build_terms, issue_invoice, poll_until_submitted};
+use super::{
+    build_delay_options, build_invoice_payment, build_terms, issue_invoice, poll_until_submitted,
+};
 use crate::{harness::*, simulated_host::Device};
 
 /// The founder is the shop. Its copy `shop` exposes the account.
@@ -265,6 +267,38 @@ async fn payroll_with_two_addresses_of_one_order_is_refused() {
         .plan_payroll(None, wages, &build_saved_options())
         .await;
     assert_eq!(plan.err().map(|error| error.code()), Some("invalid_wages"));
+}
+
+/// Release 0.3.0 has paid the invoice under its own default id, and has spent no lock of the order.
+#[tokio::test]
+async fn copy_that_an_earlier_release_has_synced_pays_a_refunded_invoice() {
+    let harness = Harness::start().await;
+    let customer = harness.create_founder(1000).await;
+    let (shop, _) = harness.create_wallet("shop", 1).await;
+    let invoice = issue_invoice(&shop, build_terms("order-1", 12)).await;
+    harness.cut_off_shard(1);
+    harness.lock_chains().advance_epochs(12);
+    let digest = Digest::from_value("shardnote 1 invoice payment id", &invoice.address);
+    let old_id = derive_payment_id(&digest.0);
+    let request = build_request(&old_id.to_string(), invoice.address.clone(), 12);
+    let outcome = customer.pay(&request, &build_delay_options()).await;
+    assert_eq!(outcome.unwrap().status, PaymentStatus::Refunded);
+    harness.lock_chains().cut_off_chains.clear();
+    harness.lock_chains().advance_epochs(2);
+    let copy = Device::restore(&harness, "copy").await;
+    let calls = async {
+        copy.wallet.sync().await.unwrap();
+        let forget_other_locks = copy.context.write_store(move |store| {
+            let lanes = store.read_lanes(&old_id)?;
+            store.sql.run_script("DELETE FROM payment_lanes")?;
+            store.write_lanes(&old_id, &lanes)
+        });
+        forget_other_locks.await.unwrap();
+        let request = prepare_payment(&copy.wallet, &invoice).await;
+        copy.wallet.pay(&request, &build_saved_options()).await
+    };
+    let outcome = copy.run_to_end(&harness, calls).await;
+    assert_eq!(outcome.unwrap().status, PaymentStatus::Saved);
 }
 
 fn build_tea_terms(id: &str) -> RequestTerms {
