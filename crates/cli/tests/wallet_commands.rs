@@ -334,6 +334,8 @@ fn bad_input_is_refused_before_proving() {
             .unwrap(),
     )
     .expect_refusal("wrong passphrase");
+    let quote = wallet.run_command(&[&arguments[..], &["--dry-run"]].concat());
+    assert_eq!(quote.expect_success()["stale"], false);
 
     // This gateway accepts connections and never answers.
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();

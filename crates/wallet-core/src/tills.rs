@@ -183,7 +183,10 @@ impl Tills<'_> {
         let (memo, allow_delay) = (name.clone(), options.allow_delay);
         let job: Job = Arc::new(move |store| {
             let (account, tills) = (store.account, store.list_tills()?);
-            let Some(lock) = select_lock(&tills, &memo)? else {
+            // Rule FENCE-4: a till is unknown only to a wallet that has the newest block.
+            let lock =
+                select_lock(&tills, &memo).or_else(|error| store.check_current().and(Err(error)));
+            let Some(lock) = lock? else {
                 // Another copy may have changed the till since a stale wallet's newest block.
                 if !allow_delay {
                     store.check_current()?;

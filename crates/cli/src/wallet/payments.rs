@@ -25,7 +25,7 @@ use super::{
     account::sync_or_read_stored_state,
     confirmation::{Answer, confirm_transfer, report_declined_payment},
     error_codes,
-    messages::WHOLE_BALANCE_NOTICE,
+    messages::{STALE_WARNING, WHOLE_BALANCE_NOTICE},
     progress::ProgressPrinter,
     results::{Failure, LookupResult, PaymentResult, build_report},
     results::{describe_revision, merge_json},
@@ -187,8 +187,14 @@ impl SendArguments {
             let quote = wallet.quote_request(&request, amount, &options).await?;
             let text = format!("Amount {amount}; {}", describe_quote(quote));
             if self.is_dry_run {
+                // Rule FENCE-4: a block that the wallet lacks can have paid the id or spent the notes.
+                let is_stale = wallet.read_sync_state().await?.is_stale;
+                if is_stale {
+                    print_progress(STALE_WARNING);
+                }
                 let mut json = json!(quote);
                 json["amount"] = json!(amount);
+                json["stale"] = json!(is_stale);
                 return Ok(Report::new(json, text));
             }
             print_progress(&text);

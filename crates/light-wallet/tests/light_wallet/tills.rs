@@ -418,3 +418,23 @@ async fn key_of_a_till_that_a_recovery_has_undone_is_refused() {
     let till = shop.import_till_key(&kept_key, ReadMethod::Query).await;
     issue_invoice(&till, "tea", None).await;
 }
+
+/// Rule FENCE-4: the copy's gateways lack the block in which the shop has added the till.
+#[tokio::test(start_paused = true)]
+async fn stale_copy_does_not_call_a_till_unknown() {
+    let (world, shop, _) = start_shop().await;
+    let (copy, options) = (shop.copy_database(), PaymentOptions::default());
+    let height = copy.sync().await.unwrap().height;
+    let name = "back".parse().unwrap();
+    shop.tills().add_till(&name, &options).await.unwrap();
+    world.set_all_faults(Some(crate::gateway::Fault::Stale { height }));
+    let copy = copy.open_again();
+    let retirement = copy.tills().retire_till(&name, &options).await;
+    let scope = SalesScope {
+        till: Some(name),
+        ..SalesScope::default()
+    };
+    let statement = copy.sales().build_statement(scope).await;
+    let errors = [retirement.err(), statement.err()];
+    assert_eq!(errors.map(|error| error.unwrap().code()), ["stale"; 2]);
+}

@@ -93,7 +93,10 @@ impl SalesScope {
             .into_iter()
             .filter(|till| till.name == *name);
         match Vec::from_iter(tills.map(|till| till.index)) {
-            indexes if indexes.is_empty() => Err(WalletError::UnknownTill),
+            // Rule FENCE-4.
+            indexes if indexes.is_empty() => {
+                store.check_current().and(Err(WalletError::UnknownTill))
+            }
             indexes => Ok(Some(indexes)),
         }
     }
