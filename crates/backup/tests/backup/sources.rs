@@ -211,17 +211,17 @@ fn a_source_with_few_certificates_puts_no_unsealed_batch_in_a_restore_point() {
     }
 }
 
-/// The survivor has more blocks than the recorder keeps in memory, and their second half cites a lost seal.
+/// The survivor has more blocks than the recorder keeps in memory, and the newest 4,200 cite a lost seal.
 #[test]
 fn a_survivor_with_thousands_of_blocks_keeps_all_that_cite_no_lost_one() {
     let mut test = TestBackup::new();
     test.record_ledger();
     let mut source = LedgerSource::new(&test.ledger);
-    let extend_shard = |ledger: &mut TestLedger| {
-        (0..2200).for_each(|_| ledger.save_transactions(ShardId(0), &[]).unwrap());
+    let extend_shard = |ledger: &mut TestLedger, block_count| {
+        (0..block_count).for_each(|_| ledger.save_transactions(ShardId(0), &[]).unwrap());
         ledger.chains[&SHARD].state.header.height
     };
-    let expected_height = extend_shard(&mut test.ledger);
+    let expected_height = extend_shard(&mut test.ledger, 2200);
     test.ledger.advance_epoch(&[ZONE, SHARD]);
     let seal = test.ledger.chains[&ChainId::Root].blocks.last().unwrap();
     let seal = test.ledger.certify_block(seal);
@@ -229,7 +229,7 @@ fn a_survivor_with_thousands_of_blocks_keeps_all_that_cite_no_lost_one() {
         .ledger
         .build_block(SHARD, |builder| builder.set_mint(&seal));
     test.ledger.finalize_block(executed.unwrap());
-    (source.tip_heights).insert(SHARD, extend_shard(&mut test.ledger));
+    (source.tip_heights).insert(SHARD, extend_shard(&mut test.ledger, 4200));
     source.ledger = test.ledger.clone();
     let mut recorder = test.open_recorder(vec![Arc::new(source)]).unwrap();
     recorder.load_restore_candidates();
