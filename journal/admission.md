@@ -53,7 +53,8 @@ The gateway had its own cores, and 7,500/s were offered. The rows accumulate.
 | Return to the full delay as soon as refusals pause | In the model, a load of 105% refilled the queue to 2.5 s between refusals. The delay now grows back slowly |
 
 A fall of a parent's capacity to a third of the load takes 4.7 to 4.9 s in the model. Four slow blocks cannot be told from faulty leaders, so
-that is a limit of the design, and no test has it. With the deadline of 2 s, a zone that passes only 61% of its load for 2.7 s is refused in
+`fall_of_a_parents_capacity_makes_no_transaction_late` is expected to fail. So is a jump to 10 times the capacity, which takes 6.7 s on a zone
+and 11.2 s on the root: the shard admits it before a block of its parent can show the backlog. With the deadline of 2 s, a zone that passes only 61% of its load for 2.7 s is refused in
 the model; the test has 72%.
 
 The controller first failed the tests of its predecessor, which were weakened. Three changes restore them, each measured alone in the model:

@@ -187,6 +187,46 @@ fn overload_keeps_the_throughput_and_makes_no_transaction_late() {
     }
 }
 
+/// Known issue: the first slow blocks of a parent look like the views of faulty leaders, which must cause no refusal.
+///
+/// Trigger: The capacity of a zone or of the root suddenly falls to a third of its load.
+/// Effect: The transfers of the next seconds take up to 5 s in a model, instead of being refused.
+/// Severity: Failure.
+#[test]
+#[should_panic(expected = "an accepted transaction is late")]
+fn fall_of_a_parents_capacity_makes_no_transaction_late() {
+    let delays_ms = [Tier::Zone, Tier::Root].map(|tier| {
+        let outcome = run_retail_model(tier, |_| 300, create_step([400, 100]));
+        assert_eq!(outcome.count_refusals(0..ONSET_MS), 0);
+        assert!(outcome.get_max_delay_ms(ONSET_MS + 10_000) <= MAX_DELAY_MS);
+        outcome.get_max_delay_ms(0)
+    });
+    assert!(
+        delays_ms.iter().all(|delay_ms| *delay_ms <= MAX_DELAY_MS),
+        "an accepted transaction is late: delays_ms={delays_ms:?}"
+    );
+}
+
+/// Known issue: a shard learns of its parent's backlog only from that parent's blocks.
+///
+/// Trigger: The load of a zone or of the root jumps to 10 times its capacity.
+/// Effect: The transfers of the first 2 s take up to 11 s in a model, instead of being refused.
+/// Severity: Failure.
+#[test]
+#[should_panic(expected = "an accepted transaction is late")]
+fn jump_to_ten_times_the_capacity_makes_no_transaction_late() {
+    let delays_ms = [Tier::Zone, Tier::Root].map(|tier| {
+        let outcome = run_retail_model(tier, create_step([20, 1000]), |_| 100);
+        assert_eq!(outcome.count_refusals(0..ONSET_MS), 0);
+        assert!(outcome.get_max_delay_ms(ONSET_MS + 2000) <= MAX_DELAY_MS);
+        outcome.get_max_delay_ms(0)
+    });
+    assert!(
+        delays_ms.iter().all(|delay_ms| *delay_ms <= MAX_DELAY_MS),
+        "an accepted transaction is late: delays_ms={delays_ms:?}"
+    );
+}
+
 #[test]
 fn load_that_settles_in_time_is_not_refused() {
     // The load before, during and after a surge; the surge's duration.
