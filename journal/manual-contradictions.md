@@ -34,7 +34,7 @@ fix exists.
 | No log holds an amount, but commands print some on stderr | Sentence. Those are prompts and results for the user, and PRIV-1 is about log events |
 | The old mnemonic sees nothing that the new wallet does, but `--to-shard` derives the new keys | Sentence. The derivation lets one mnemonic recover both wallets |
 | WALLET-2 releases notes only after the anchor window, but a transaction also fails when it loses to another | Sentence. Both need a certified block |
-| Paying needs one operator, but a light payroll, a sweep and an invoice with a chosen id needed 4 after 128 MiB | Product, for [the payroll](bugs/light-wallets.md#a-light-wallets-payroll-needed-4-operators). For the other two, see the [known issues](../README.md#known-issues) |
+| Paying needs one operator, but a light payroll, a sweep and an invoice with a chosen id needed 4 after 128 MiB | Product, for [the payroll](bugs/light-wallets.md#a-light-wallets-payroll-needed-4-operators). Also for the sweep. For the invoice, see the [known issues](../README.md#known-issues) |
 
 ## False sentences
 

@@ -27,6 +27,7 @@ The protocol version, blocks, stores and vote logs are those of 0.4.0.
 | `refund` without `--id` repeats an equal refund instead of paying again | [refund-key-per-front-end](bugs/refund-key-per-front-end.md) |
 | TLS has no `TLS_AES_256_GCM_SHA384` and no session tickets. A build needs `make` | [gateway-costs](gateway-costs.md), [allocator](allocator.md) |
 | An open approval of `all` must be given again | [whole-balance-never-approved](bugs/whole-balance-never-approved.md) |
+| Programs of 0.4.0 that execute blocks refuse a recovery record of 0.5.0, so a recovery needs an upgraded network, and clocks that agree within 60 s | [restores-share-views](bugs/restores-share-views.md) |
 
 ## Availability
 
@@ -58,6 +59,10 @@ The protocol version, blocks, stores and vote logs are those of 0.4.0.
 | On a slow link, a node votes up to two attempts later | [two-slow-sources-end-a-catch-up](bugs/two-slow-sources-end-a-catch-up.md) |
 | Until the root returns, the views of the zone nodes that know the configuration fail | [unshared-configuration-halts-a-zone](bugs/unshared-configuration-halts-a-zone.md) |
 | A peer that withholds a record's block delays each attempt by one request timeout | [signers-miss-record-block](bugs/signers-miss-record-block.md) |
+| The wait of a third copy ends with `stale` if one payer has paid the invoices of two others, whether or not it was paid itself | [wait-on-a-third-copy-misses-its-payment](bugs/wait-on-a-third-copy-misses-its-payment.md) |
+| Repeating a payroll more often needs an approval, or ends with `wage_paid_separately` | [unnamed-repetition-pays-former-address](bugs/unnamed-repetition-pays-former-address.md), [run-misses-separate-payment](bugs/run-misses-separate-payment.md) |
+| Each false report delays the connection of two moved nodes by 10 s | [moved-nodes-split-their-reports](bugs/moved-nodes-split-their-reports.md) |
+| For a wallet, a replaced key counts among the 3 faulty members until a certificate names its change | [abandoned-key-change-blocks-fences](bugs/abandoned-key-change-blocks-fences.md) |
 
 ## Speed
 
@@ -89,6 +94,11 @@ The protocol version, blocks, stores and vote logs are those of 0.4.0.
 | After a recovery of the root, a sync process that loses this file builds its tables again | [root-record-on-full-disk](bugs/root-record-on-full-disk.md) |
 | Two threads of a backup each read for a twentieth of the time, and a download that takes over 0.3 s is made twice or more | [backup-damage-unnoticed](bugs/backup-damage-unnoticed.md), [backup-slow-gateway](bugs/backup-slow-gateway.md) |
 | Two moved nodes take 5 s to connect | [moved-nodes-do-not-connect](bugs/moved-nodes-do-not-connect.md) |
+| A new sale takes one more round trip, and at the peak 28 kB on average and 112 kB at most (derived). No run at full size includes it | [moved-copy-issues-requests](bugs/moved-copy-issues-requests.md) |
+| A payment with a chosen id takes a sync if waits have found all the money since the last one | [light-successor-pays-id-during-move](bugs/light-successor-pays-id-during-move.md) |
+| With fewer than 4 operators, each claim code downloads the ledger from the day before its funding, and a starting server that since its last sync | [claims-need-four-operators](bugs/claims-need-four-operators.md), [light-server-needs-four-operators-to-start](bugs/light-server-needs-four-operators-to-start.md) |
+| `backup --from` reads the blocks after the restore points once more, and again for each 2,048 | [long-survivor-leaves-old-restore-point](bugs/long-survivor-leaves-old-restore-point.md) |
+| Each submission of a tranche syncs the float | [tranche-to-moved-float](bugs/tranche-to-moved-float.md) |
 
 ## Memory
 
@@ -106,6 +116,7 @@ The protocol version, blocks, stores and vote logs are those of 0.4.0.
 | A successor that already has money pays one fee if it is light, and otherwise one for each 7 notes | [light-successor-pays-id-during-move](bugs/light-successor-pays-id-during-move.md), [outdated-successor-pays-inherited-id](bugs/outdated-successor-pays-inherited-id.md) |
 | Moving an empty wallet costs the successor three fees, or four if it is light | [move-without-fee-pays-twice](bugs/move-without-fee-pays-twice.md) |
 | One fee for the release of an id, and one after a failed shield | [move-waits-for-stalled-shard](bugs/move-waits-for-stalled-shard.md), [failed-shield-blocks-fee-collection](bugs/failed-shield-blocks-fee-collection.md) |
+| One fee if a scan successor has money and gets none | [copy-syncs-after-sweeps-of-move](bugs/copy-syncs-after-sweeps-of-move.md) |
 
 ## Privacy
 
