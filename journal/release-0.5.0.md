@@ -127,3 +127,12 @@ The protocol version, blocks, stores and vote logs are those of 0.4.0.
 | A confirmation in a till that reads by tags shows the gateways the hour of the sale | [till-confirms-refunded-sale](bugs/till-confirms-refunded-sale.md) |
 | Behind a late gateway or on a slow link, a wallet shows its address to a second operator sooner | [late-operator-keeps-payers](bugs/late-operator-keeps-payers.md), [sync-waits-for-lost-entry-gateway](bugs/sync-waits-for-lost-entry-gateway.md) |
 | With `N` operators, `log2(N)` of a mnemonic's 192 random bits | [creation-shows-second-operator](bugs/creation-shows-second-operator.md) |
+
+## The upgrade
+
+`scripts/check-promises --upgrade-from` passed with `--epoch-ms 1500 --load-rate 20` on a saturated machine, with real proofs for its 743 payments. While
+the nodes restarted in turns, its 102 timed cross-shard payments took at most 1.22 epochs.
+
+That network has no recovery record, so a model upgraded another by hand, whose shard 0.4.0 had recovered. Payments settled at every stage. As the
+changelog says, a wallet of 0.4.0 was stale from the fifth upgraded node on, at the latest, until its own upgrade. A second recovery with 0.5.0 and
+the audit then passed.
