@@ -96,10 +96,10 @@ async fn open_float(directory: &Path, books: &Books, connection: &Connection) ->
     Ok(float)
 }
 
-/// Rule MOVE-3: a thief may have the mnemonic of a float that has moved.
+/// Rule MOVE-3: a thief may have the mnemonic of a float that has moved, or has tried to.
 async fn check_float(float: &Wallet) -> Result<()> {
     float.sync().await?;
-    (float.check_not_moved().await).context("--float cannot receive a tranche")
+    (float.check_no_successor_pays().await).context("--float cannot receive a tranche")
 }
 
 /// Makes the payment `id` of `wallet` unless any copy has, and fails unless it settles.

@@ -14,7 +14,7 @@ use shardnote_protocol::{
 
 use crate::{
     guides::{KILL_SCRIPT, run_guide},
-    support::{TestDevnet, assert_error, build_command},
+    support::{TestDevnet, assert_error, build_command, run_command},
 };
 
 const ISSUE: &str = "reserve --dir books issue --float float --exchange drive-2 --exchange drive-3";
@@ -214,6 +214,18 @@ fn check_moved_float(devnet: &TestDevnet) {
         .map(|(name, drive)| RunningCommand::start_officer(devnet, name, drive));
     assert!(!treasurer.0.wait().unwrap().success());
     assert_eq!(devnet.run("reserve --dir books status")["next_number"], 4);
+    assert_error(devnet.root.path(), &issue, "cannot receive a tranche");
+
+    // A move that lacks its fee, as after a theft, is in no block.
+    devnet.run("wallet --dir empty create --network net/network.toml --shard 0");
+    run_command(
+        devnet.root.path(),
+        "wallet --dir empty move --to-shard 1",
+        false,
+    );
+    let issue = issue
+        .replace("--float float", "--float empty")
+        .replace("--timeout 200", "--timeout 3");
     assert_error(devnet.root.path(), &issue, "cannot receive a tranche");
 }
 

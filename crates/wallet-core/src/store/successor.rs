@@ -161,7 +161,7 @@ impl Store<'_> {
 
     /// Like [`Self::check_not_moved`], and also fails while this directory's move awaits its fee. The
     /// directory then still issues requests, with which it can get that money.
-    pub(super) fn check_no_successor_pays(&self) -> Result<()> {
+    pub(crate) fn check_no_successor_pays(&self) -> Result<()> {
         self.check_not_moved()?;
         let sql = "SELECT successor FROM successor WHERE awaits_fee";
         let successor = (self.sql).query_first_row(sql, &[], |row| row.get_blob(0))?;
