@@ -17,7 +17,7 @@ use shardnote_protocol::{
 
 use crate::{
     BackupError, Point,
-    source::{ClaimedTip, Frame, FrameSource, download_frames},
+    source::{ClaimedTip, Frame, FrameSource, download_first_frames, download_frames},
 };
 
 /// The most heights that are requested at once.
@@ -198,7 +198,7 @@ impl Requests {
                 Some(Instant::now()),
                 move |source, committees| Response::Frames {
                     offered_height,
-                    result: download_frames(source, committees, chain, heights, now_ms),
+                    result: download_first_frames(source, committees, chain, heights, now_ms),
                 },
             );
         }

@@ -20,6 +20,11 @@ pub trait FrameSource: Send + Sync {
     /// Returns the name that error messages use.
     fn name(&self) -> &str;
 
+    /// Tells whether the source is a directory, whose calls need no timeout.
+    fn is_local(&self) -> bool {
+        false
+    }
+
     /// Returns the newest block of each chain.
     fn fetch_tips(&self) -> Result<BTreeMap<ChainId, ClaimedTip>, String>;
 
@@ -101,4 +106,22 @@ pub(crate) fn download_frames(
     }
     frames.reverse();
     Ok(frames)
+}
+
+/// Like [`download_frames`], but a local source that fails supplies some of the first blocks, because its damage may
+/// be later. Another attempt at a gateway could cost a timeout.
+pub(crate) fn download_first_frames(
+    source: &dyn FrameSource,
+    committees: &CommitteeTracker,
+    chain: ChainId,
+    mut heights: Range<u64>,
+    now_ms: u64,
+) -> Result<Vec<Frame>, String> {
+    loop {
+        let result = download_frames(source, committees, chain, heights.clone(), now_ms);
+        heights.end = heights.start.midpoint(heights.end);
+        if result.is_ok() || !source.is_local() || heights.is_empty() {
+            return result;
+        }
+    }
 }

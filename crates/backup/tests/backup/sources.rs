@@ -278,3 +278,47 @@ fn a_restore_point_has_no_unsealed_batch_if_seals_cite_descendants() {
         "the restore point has a settled payment without its seal"
     );
 }
+
+/// A directory that cannot read the block at the given height of the shard.
+struct DamagedSource(LedgerSource, u64);
+
+impl FrameSource for DamagedSource {
+    fn name(&self) -> &str {
+        "damaged"
+    }
+
+    fn is_local(&self) -> bool {
+        true
+    }
+
+    fn fetch_tips(&self) -> Result<BTreeMap<ChainId, ClaimedTip>, String> {
+        self.0.fetch_tips()
+    }
+
+    fn fetch_frame(
+        &self,
+        chain: ChainId,
+        heights: Range<u64>,
+    ) -> Result<Vec<Segment<Block>>, String> {
+        let segments = self.0.fetch_frame(chain, heights)?;
+        let is_damaged = |segment: &Segment<Block>| segment.blocks[0].header.height == self.1;
+        match chain == SHARD && segments.iter().any(is_damaged) {
+            true => Err("the file is damaged".to_owned()),
+            false => Ok(segments),
+        }
+    }
+}
+
+#[test]
+fn a_damaged_directory_supplies_every_block_before_the_damage() {
+    for damaged_height in [2, 8, 13] {
+        let mut test = TestBackup::new();
+        test.record_ledger();
+        test.settle_payments(6);
+        let source = DamagedSource(LedgerSource::new(&test.ledger), damaged_height);
+        let mut recorder = test.open_recorder(vec![Arc::new(source)]).unwrap();
+        test.record_rounds(&mut recorder);
+        let tip = &recorder.manifest().unwrap().chains[&SHARD].tip;
+        assert_eq!(tip.height, damaged_height - 1);
+    }
+}

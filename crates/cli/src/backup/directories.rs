@@ -182,6 +182,10 @@ impl FrameSource for DirectorySource {
         &self.name
     }
 
+    fn is_local(&self) -> bool {
+        true
+    }
+
     fn fetch_tips(&self) -> Result<BTreeMap<ChainId, ClaimedTip>, String> {
         self.open_known_chains()?.fetch_tips()
     }
@@ -198,6 +202,10 @@ impl FrameSource for DirectorySource {
 impl FrameSource for LocalSource {
     fn name(&self) -> &str {
         &self.name
+    }
+
+    fn is_local(&self) -> bool {
+        true
     }
 
     fn fetch_tips(&self) -> Result<BTreeMap<ChainId, ClaimedTip>, String> {
