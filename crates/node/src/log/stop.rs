@@ -5,7 +5,7 @@ use super::{
     votes::{Integrity, RecordPromise},
 };
 use crate::LogError;
-use shardnote_protocol::recovery::RecoveryRecord;
+use shardnote_protocol::recovery::{RecoveryRecord, select_first_view};
 
 /// Why a log forbids the signature of a record.
 #[derive(Debug, thiserror::Error)]
@@ -37,9 +37,13 @@ impl Log {
 
     /// Durably ends all votes below the first view of `record`, unless one of them is after its base.
     /// One lock covers the check and the change, so that no vote is signed between them.
+    ///
+    /// The record must follow the last signed one, unless that is so far ahead of the Unix time `now_ms` that
+    /// proposers ignore it, and the node has not voted for its block (rule RESTART-4).
     pub fn stop_voting(
         &self,
         record: &RecoveryRecord,
+        now_ms: u64,
     ) -> Result<Result<(), PromiseConflict>, LogError> {
         let (base_view, first_view) = (record.base_view(), record.first_view());
         let _guard = self.promise_lock.lock();
@@ -50,7 +54,10 @@ impl Log {
             return Ok(Err(PromiseConflict::LaterVote { view, base_view }));
         }
         if let Integrity::Stopped(last) = votes.bounds.integrity {
-            if first_view <= last.first_view {
+            let is_misdated = (last.voted_record).is_none_or(|(_, view)| view < first_view)
+                && select_first_view(base_view, [last.first_view].into_iter(), now_ms)
+                    <= last.first_view;
+            if first_view <= last.first_view && !is_misdated {
                 let first_view = last.first_view;
                 return Ok(Err(PromiseConflict::LaterRecord { first_view }));
             }

@@ -426,7 +426,8 @@ impl<E: Runtime> Recovery<E> {
         // The proposal lacks the blocks up to the head, so a power loss must not take them.
         self.prepare_log(None).await?;
         let (log, first_view) = (replica.log.clone(), record.first_view());
-        let stop_voting = move || log.stop_voting(&proposal.record);
+        let now_ms = get_time_ms(&self.context);
+        let stop_voting = move || log.stop_voting(&proposal.record, now_ms);
         (run_blocking(&self.context, stop_voting).await).map_err(NodeError::from)??;
         tracing::warn!(
             first_view,

@@ -1615,3 +1615,21 @@ fn a_node_signs_no_first_view_that_is_far_from_its_clock() {
         network.assert_continues_after(&saved, 0).await;
     });
 }
+
+/// Node 6 has a promise that is minutes ahead of all clocks, as after the correction of its own, and the record needs it.
+#[test]
+fn a_signature_from_a_fast_clock_blocks_no_later_proposal() {
+    run_standard_network(&ALL_CHAINS, async |network| {
+        let saved = network.lose_all_logs(SHARD).await;
+        let operators = Operators::new(network);
+        let mut misdated = operators.propose_record(SHARD).await.unwrap();
+        for _ in 0..4 {
+            misdated.record.abandoned_views[0].end += 50_000 * 256;
+            let result = operators.sign_record(network, &misdated, 6..7, &[LostLog]);
+            result.await.unwrap();
+        }
+        let proposal = operators.recover_chain(network, SHARD, &[LostLog]).await;
+        assert!(proposal.record.first_view() < misdated.record.first_view());
+        network.assert_continues_after(&saved, 0).await;
+    });
+}
