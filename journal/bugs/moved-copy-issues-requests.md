@@ -30,12 +30,15 @@ so it cannot probe. These options for it were compared by reasoning:
 **Fix.** Every new sale calls `GetSpendPrefixes`, which needs one gateway and uses the index that `SubmitAndFollow` already had. So it also covers a server
 that reaches fewer than 4 operators. While its syncs fail, such a server repeats the download every 30 epochs, and scans after a match.
 
+With this check, a server's sale waits only 2 epochs for its probe: the first one of an outage had taken 17.6 s
+(`sale_of_a_server_does_not_wait_for_a_silent_operator`). A command may have no recent sync, so it still waits for the probe's timeouts.
+
 **Tests.** `running_light_copy_issues_no_invoice_just_after_a_move`, `new_sale_waits_for_the_first_sync_of_an_application` and
 `server_with_one_operator_issues_no_invoice_after_a_move` failed without it. `new_sale_needs_a_query_only_after_a_payment_of_another_device` lists the calls.
 
 **Cost.** One more round trip for an invoice, and no query. The bytes are derived, not measured: 0.94 kB for each second since the last sync or sale at the peak,
-so 28 kB on average and 112 kB at most, beside the 240 kB of a member payment. With 9,400 prefixes, 1 sale in 1,800 syncs for a false match. The load
-generator's wallets have no recent sync after its first 120 epochs, and its storeless ones never make the call, so no run at full size includes it.
+so 28 kB on average and 112 kB at most, beside the 240 kB of a member payment. With 9,400 prefixes, 1 sale in 1,800 syncs for a false match. A reply has at most 197 kB and
+the blocks of 2 anchor windows. A process reads blocks that are not in its memory for one call at a time, and gives the others no list meanwhile.
 The list has no certificate. A gateway can hide a move until the next sync, as before, and can test a guess of another device's payment by omitting the others.
 
 **Limit.** A device that is no server, and whose last sync or sale is over 120 epochs old, waits 3 epochs for its running sync and then issues. Refusing would

@@ -13,6 +13,7 @@ invoice, it can here too. One of the two would have to be given up in ordinary u
 | Round `--expires-in` up to a common grid | Two calls can always lie on both sides of a grid line |
 | Put the expiry into the order, so that the two invoices are two sales | The customer can then pay both, which is worse |
 | Keep the outcome `unpaid` after the late payment | It passes the test, but hides money that has arrived, and B says `paid` for the same order |
+| Call `unpaid` not final where another copy can issue the order | A cannot know of B, so that is every order with a chosen id, and no shop could release its goods |
 | Refund a late payment automatically | B may have handed over the goods |
 
 A's own invoice is never paid after `unpaid`, and the late payment has the status `paid_late`. Copies that pass the same `--expires-at-ms` agree.

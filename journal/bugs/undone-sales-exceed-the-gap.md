@@ -16,6 +16,7 @@ and misses the payment for some `k`. A restore from an early increment can undo 
 | Take the highest index from the old directory | Other devices and later restores would lack it, and their balances would differ |
 | The invoice names the block of its issue, and payers refuse one that a record abandons | Incomplete. A payment that another shard saved before the record survives, while the earlier same-shard sales are undone |
 | Bound `k` by the time between the last surviving block and the record | An index can grow by 32 in each epoch, so one hour needs 115,200 lookups for each series and day |
+| A restored wallet is `stale` after a record, until `recover` has run | True, but it cannot tell whether it has lost any sale. So every older wallet that is restored after a record, however much later, would have to scan 7 days, which is 13 GB |
 | A fixed set of indexes, which no history moves | Complete. But a shop with more sales in a day than indexes repeats tag keys, which shows everyone on ordinary days that those payments have one payee |
 
 So the guide to recoveries tells such a shop to run `recover`, whose sweep gives the payment to every device.

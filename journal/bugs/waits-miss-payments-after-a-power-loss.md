@@ -17,3 +17,7 @@ starts at the tip of its ingest's archive, and 8 seals of that small ledger reac
 
 **Cost.** After a restart, ingest serves up to 35 epochs of seals and 512 batches of each shard once more to each serving process. A wait from before the
 restart gets no record until its tables are built.
+
+**The waits that still fail.** In a later run, 1,937 waits from before the loss ended with an error. They lasted 30 s, and the operators were current only 26 s
+after the loss. A wait does not give up early: in `wait_continues_until_its_deadline_through_an_outage_of_all_operators`, it shows the payment after an outage of 23
+of its 30 epochs. A wait that ends before that cannot know, and its error says so. Lengthening only the unpaid ones would show which were paid.

@@ -3,9 +3,12 @@
 //! The head is the first input of each of the wallet's transactions, so one gateway can list a prefix of
 //! the first nullifier of every transaction of the home shard. The request names no nullifier.
 
-use std::sync::{Mutex, MutexGuard};
+use std::{
+    ops::Range,
+    sync::{Mutex, MutexGuard},
+};
 
-use shardnote_api::{SpendPrefixesRequest, get_spend_prefix};
+use shardnote_api::{SpendPrefix, SpendPrefixesRequest, get_spend_prefix};
 use shardnote_wallet_core::{
     error::Result,
     store::{Store, SyncedBlock},
@@ -20,6 +23,23 @@ const MAX_UNCHECKED_EPOCH_COUNT: u64 = 120;
 #[derive(Default)]
 pub(crate) struct SpendMonitor {
     checked_block: Mutex<Option<SyncedBlock>>,
+}
+
+impl OperatorPool {
+    /// Returns `None` if the gateway does not list the home shard's blocks at `heights`.
+    pub async fn fetch_spend_prefixes(
+        &self,
+        heights: Range<u64>,
+    ) -> Result<Option<Vec<SpendPrefix>>> {
+        let shard = self.context.shard();
+        let request = &SpendPrefixesRequest { shard, heights };
+        let prefixes = self.run_with_hedge(|gateway| async move {
+            let call =
+                gateway.retry_while_overloaded(|| gateway.client.get_spend_prefixes(request));
+            Ok(gateway.await_with_timeout(self.timeout(), call).await?)
+        });
+        prefixes.await
+    }
 }
 
 impl SpendMonitor {
@@ -46,15 +66,7 @@ impl SpendMonitor {
         if last_block.timestamp_ms.saturating_sub(start.timestamp_ms) > max_age_ms {
             return Ok(None);
         }
-        let request = &SpendPrefixesRequest {
-            shard: pool.context.shard(),
-            heights: start.height + 1..last_block.height + 1,
-        };
-        let prefixes = pool.run_with_hedge(|gateway| async move {
-            let call =
-                gateway.retry_while_overloaded(|| gateway.client.get_spend_prefixes(request));
-            Ok(gateway.await_with_timeout(pool.timeout(), call).await?)
-        });
+        let prefixes = pool.fetch_spend_prefixes(start.height + 1..last_block.height + 1);
         Ok(prefixes.await?.map(|prefixes| {
             if prefixes.contains(&get_spend_prefix(head.nullifier)) {
                 return HeadState::MayBeSpent;

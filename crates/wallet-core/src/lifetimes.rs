@@ -1,5 +1,7 @@
 //! Turns the lifetime of a new request into its date of expiry and its ledger expiry (rule REQ-2).
 
+use std::time::Duration;
+
 use shardnote_protocol::{
     request::{MAX_INVOICE_DAY_COUNT, PaymentUri, RequestKind, TAG_PERIOD_MS},
     text::PaymentId,
@@ -18,6 +20,8 @@ const DEFAULT_TILL_LIFETIME_MS: u64 = 120_000;
 const MAX_LIGHT_LIFETIME_MS: u64 = MAX_INVOICE_DAY_COUNT * TAG_PERIOD_MS;
 /// A running shard has a block in every epoch.
 const STALL_CHECK_EPOCH_COUNT: u32 = 2;
+/// No customer waits longer for that block, however long an epoch is.
+const MAX_STALL_CHECK_DELAY: Duration = Duration::from_secs(10);
 
 /// Sets both expiries of `request`. `is_stalled` is the result of [`detect_stall`].
 pub(crate) fn set_expiries(
@@ -82,7 +86,7 @@ pub(crate) fn check_expiry_date(
     }
 }
 
-/// Tells whether a light wallet's shard and root are both stalled, if the expiry of a new request
+/// Tells whether the wallet's shard and the root are both stalled, if the expiry of a new request
 /// depends on that. Only a new block distinguishes a clock that is ahead from such a stall.
 pub(crate) async fn detect_stall(
     context: &Context,
@@ -90,7 +94,8 @@ pub(crate) async fn detect_stall(
     id: &PaymentId,
     lifetime: Option<Lifetime>,
 ) -> Result<bool> {
-    if !context.account.is_light() || !matches!(lifetime, Some(Lifetime::Relative { .. })) {
+    let has_till_default = lifetime.is_none() && context.account.till_key.is_some();
+    if !has_till_default && !matches!(lifetime, Some(Lifetime::Relative { .. })) {
         return Ok(false);
     }
     let id = id.clone();
@@ -104,14 +109,14 @@ pub(crate) async fn detect_stall(
         return Ok(false);
     };
     let delay = context.get_epoch_duration(STALL_CHECK_EPOCH_COUNT);
-    context.clock.sleep(delay).await;
+    context.clock.sleep(delay.min(MAX_STALL_CHECK_DELAY)).await;
     backend.prepare_spend().await?;
     Ok(context.read_cursor().await?.height() == old_height)
 }
 
 /// Returns the time from which a lifetime counts: that of the home shard's newest block. While the
 /// shard is stalled, it is this machine's time. The root must have reached that time too in a light wallet,
-/// because a phone's clock is often wrong, and in any wallet whose fence shows that the shard is running.
+/// because a phone's clock is often wrong, and in any wallet whose fence shows that it has the newest block.
 fn read_issue_time(store: &Store) -> Result<u64> {
     let shard_ms = store.read_cursor()?.timestamp_ms();
     if store.read_cursor_lag()?.is_none() {

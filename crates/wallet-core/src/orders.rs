@@ -163,12 +163,16 @@ impl<'a> RequestFinder<'a> {
 /// Returns the payments that any request with `id` has received, whatever its terms were.
 pub(crate) fn list_id_receipts(store: &Store, id: &PaymentId) -> Result<Vec<Payment>> {
     let tag = get_order_tag(&store.account.derive_request_diversifier(id));
-    let mut payments = store.list_order_payments(tag, Direction::Incoming)?;
-    payments.retain(|payment| {
-        payment.address().is_some_and(|address| {
-            store.account.is_light() || get_order_tag(&address.diversifier) == tag
-        })
-    });
+    let mut payments = Vec::new();
+    for payment in store.list_order_payments(tag, Direction::Incoming)? {
+        // A light wallet's address has only 32 bits of the id, which another request can share.
+        if let Some(address) = payment.address()
+            && (store.account.is_light() || get_order_tag(&address.diversifier) == tag)
+            && (store.find_request_id(address)?).is_none_or(|paid_id| paid_id == *id)
+        {
+            payments.push(payment);
+        }
+    }
     Ok(payments)
 }
 

@@ -1,7 +1,7 @@
 //! Issues payment requests, and tells what each has received. A request has its own address, so
 //! a payment identifies it whatever memo the payer writes.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use serde::Serialize;
 use shardnote_protocol::{
@@ -29,6 +29,9 @@ use crate::{
 
 /// Rule TILL-5.
 const MAX_TILL_INVOICE_DAY_COUNT: u64 = 7;
+
+/// How long a sale of a server waits for its head probe.
+const SERVER_PROBE_EPOCH_COUNT: u32 = 2;
 
 /// The number of requests that a listing reads at once.
 const REQUEST_BATCH_SIZE: usize = 100;
@@ -204,7 +207,16 @@ pub(crate) async fn probe_before_sale(payer: &Payer) -> Result<()> {
     let synced_block = context.read_store(|store| store.read_synced_block());
     let height = Some(synced_block.await?.height);
     let has_failed = *failure_height.lock().expect("no holder panics") == height;
-    if !has_failed && !look_for_move(context, &*payer.backend).await? {
+    if has_failed {
+        return Ok(());
+    }
+    // A server's last sync is recent, so it finds a move by rule HEAD-10 too.
+    let timeout = match context.fences().is_polled() {
+        true => context.get_epoch_duration(SERVER_PROBE_EPOCH_COUNT),
+        false => Duration::MAX,
+    };
+    let probe = look_for_move(context, &*payer.backend);
+    if (context.clock.run_with_timeout(timeout, probe).await).transpose()? != Some(true) {
         *failure_height.lock().expect("no holder panics") = height;
     }
     Ok(())

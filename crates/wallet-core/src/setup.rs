@@ -422,6 +422,10 @@ impl UnlockedWallet {
             context
                 .run_blocking_transaction(Access::Write, |store| store.rebuild_derived_rows())?;
         }
+        if context.run_blocking_transaction(Access::Read, |store| store.lacks_unsearched_time())? {
+            context
+                .run_blocking_transaction(Access::Write, |store| store.mark_blocks_unsearched())?;
+        }
         Ok(Self {
             context,
             network,

@@ -91,17 +91,32 @@ impl TransactionIndex {
     }
 
     /// Rule HEAD-10: returns the prefixes of the blocks at `heights`, or `None` if one of them is older than
-    /// the index, or if they exceed [`MAX_PREFIX_COUNT`].
+    /// the index, or if they exceed [`MAX_PREFIX_COUNT`]. Only the holder of `load_lock` reads blocks that are
+    /// not in memory, and other callers get `None` meanwhile. So a restart causes no burst of such reads.
     pub fn list_spend_prefixes(
         &self,
-        view: LedgerView,
+        ledger: &Ledger,
         chain: ChainId,
         heights: Range<u64>,
+        load_lock: &Mutex<()>,
     ) -> Result<Option<Vec<SpendPrefix>>, ApiError> {
-        let indexed_times = get_indexed_times(view.ledger, chain);
+        let indexed_times = get_indexed_times(ledger, chain);
         let (mut entries, mut prefixes) = (self.evict_entries(&indexed_times), Vec::new());
+        let mut load_guard = None;
         for height in heights {
-            entries = self.load_entry(entries, view, chain, height)?;
+            let may_block = load_guard.is_some();
+            entries =
+                match self.load_entry(entries, LedgerView { ledger, may_block }, chain, height) {
+                    Err(_) if !may_block => {
+                        load_guard = load_lock.try_lock().ok();
+                        if load_guard.is_none() {
+                            return Ok(None);
+                        }
+                        let view = ledger.get_blocking_view();
+                        self.load_entry(self.lock_entries(), view, chain, height)?
+                    }
+                    result => result?,
+                };
             let entry = &entries[&height];
             if !indexed_times.contains(&entry.timestamp_ms)
                 || prefixes.len() + entry.fingerprints.len() > MAX_PREFIX_COUNT

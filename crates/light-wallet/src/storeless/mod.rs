@@ -57,8 +57,7 @@ impl StorelessWallet {
         Self { synchronizer }
     }
 
-    /// Issues an invoice without an amount, as a wallet whose trees have `old_counts`, and that has no
-    /// recent sync after which it could ask for the prefixes of rule HEAD-10.
+    /// Issues an invoice without an amount, as a wallet whose trees have `old_counts`.
     pub async fn issue_invoice(&self, old_counts: LeafCounts) -> Result<StorelessInvoice> {
         let spend_context = self.fetch_spend_context(old_counts).await?;
         let cursor = Cursor::from_checkpoint(spend_context.update.checkpoint);
@@ -84,6 +83,30 @@ impl StorelessWallet {
             cursor,
             first_position,
         })
+    }
+
+    /// Rule HEAD-10: makes the call of a wallet that has synced `sync_age_ms` before `invoice`, but not before
+    /// `first_cursor`. The blocks since that cursor give the rate. Like a light wallet, it ignores a failure.
+    pub async fn download_spend_prefixes(
+        &self,
+        invoice: &StorelessInvoice,
+        first_cursor: &Cursor,
+        sync_age_ms: u64,
+    ) {
+        let (height, timestamp_ms) = (invoice.cursor.height(), invoice.cursor.timestamp_ms());
+        let elapsed_ms = timestamp_ms
+            .saturating_sub(first_cursor.timestamp_ms())
+            .max(1);
+        let block_count =
+            height.saturating_sub(first_cursor.height()) * sync_age_ms.min(elapsed_ms) / elapsed_ms;
+        if block_count > 0 {
+            drop(
+                (self
+                    .pool()
+                    .fetch_spend_prefixes(height + 1 - block_count..height + 1))
+                .await,
+            );
+        }
     }
 
     /// Makes the calls of [`OperatorPool::fetch_checkpoint`], and returns the newest reply unverified.

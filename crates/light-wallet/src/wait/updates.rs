@@ -25,6 +25,8 @@ use crate::{
 
 /// Bounds the deferred checkpoints in the store, and how long a gateway can send false ones.
 const CHECK_INTERVAL_EPOCH_COUNT: u32 = 10;
+/// A longer proof is checked, because its verification could outlast the tick that hides a record.
+const MAX_UNCHECKED_DESCENDANT_COUNT: usize = 16;
 
 /// The updates that a listener has received.
 pub(super) struct UpdateChain {
@@ -180,6 +182,7 @@ impl UpdateChain {
             >= context.get_epoch_duration(CHECK_INTERVAL_EPOCH_COUNT)
             || (self.checked_height() + 1..=proof.header.height).contains(&fence_height)
             || (proof.header.last_record()).is_some_and(|record| committees.is_new_record(record))
+            || proof.descendants.len() > MAX_UNCHECKED_DESCENDANT_COUNT
             || proof.certificate.is_legacy()
             || proof.certificate.last_change != committees.get_effective_change(chain)
     }

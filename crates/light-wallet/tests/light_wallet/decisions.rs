@@ -189,6 +189,20 @@ async fn server_with_one_operator_issues_no_invoice_after_a_move() {
     }
 }
 
+/// No query gets an answer, so a probe fails only after its timeouts.
+#[tokio::test(start_paused = true)]
+async fn sale_of_a_server_does_not_wait_for_a_silent_operator() {
+    let world = World::start().await;
+    let server = world.create_funded_wallet(100).await;
+    let _polling = server.begin_polling();
+    server.poll_chain().await.unwrap();
+    world.set_all_faults(Some(Fault::SilentPeers));
+    let started_at = tokio::time::Instant::now();
+    server.create_probed_sale(build_terms(12)).await.unwrap();
+    let delay = started_at.elapsed();
+    assert!(delay < 3 * EPOCH, "delay={delay:?}");
+}
+
 /// `serve` answers nothing before its first successful poll.
 #[tokio::test(start_paused = true)]
 async fn server_that_starts_with_one_operator_completes_a_poll() {

@@ -99,6 +99,10 @@ pub enum Fault {
     CorruptRecords,
     /// Its streams of records have invalid certificates.
     FalseCertificates,
+    /// Its streams of records have proofs with this many invalid descendants.
+    PaddedProofs {
+        descendant_count: usize,
+    },
     /// Each answer is also a tail answer of its update, as when a tick ends just after its tail table.
     RepeatAnswers,
 }
@@ -218,6 +222,10 @@ impl MemoryGateway {
                         }
                         if fault == Fault::RepeatAnswers {
                             update.tail_answers.extend(update.answers.clone());
+                        }
+                        if let Fault::PaddedProofs { descendant_count } = fault {
+                            update.proof.descendants =
+                                vec![update.proof.header.clone(); descendant_count];
                         }
                         if fault == Fault::FalseCertificates {
                             update.proof.certificate.signatures[0].1.0[0] ^= 1;

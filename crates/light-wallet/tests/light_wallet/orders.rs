@@ -1,6 +1,6 @@
 //! An order is charged once, whichever device issues its invoice and whichever pays it.
 
-use std::sync::Arc;
+use std::{collections::HashMap, sync::Arc};
 
 use shardnote_light_wallet::ReadMethod;
 use shardnote_protocol::{
@@ -11,6 +11,7 @@ use shardnote_protocol::{
     encoding::encode,
     keys::{Diversifier, WalletKind},
     request::{PaymentUri, RequestKind, get_expiry_interval, get_tag_period},
+    text::PaymentId,
 };
 use shardnote_wallet_core::{
     Operation, Outcome, PaymentIdOrigin, PaymentRequest, PaymentStatus, RequestStatus,
@@ -407,4 +408,61 @@ async fn quote_refuses_an_expired_invoice_unless_it_is_paid() {
         .map(drop)
         .expect_err("the expired invoice has a quote");
     assert_eq!(error.code(), "request_expired");
+}
+
+/// Returns the terms of the first two orders whose ids give the addresses of the light `shop` the same 32 bits.
+fn find_colliding_orders(shop: &Device) -> [RequestTerms; 2] {
+    let mut earlier_ids = HashMap::new();
+    let ids = (0u64..).find_map(|index| {
+        let id: PaymentId = format!("order-{index}").parse().unwrap();
+        let diversifier = shop.context.account.derive_request_diversifier(&id);
+        let earlier_id = earlier_ids.insert(diversifier.0[10..14].to_vec(), id.clone())?;
+        Some([earlier_id, id])
+    });
+    (ids.unwrap()).map(|id| RequestTerms {
+        id,
+        ..build_terms(12)
+    })
+}
+
+#[tokio::test(start_paused = true)]
+async fn payment_counts_for_one_of_two_orders_with_one_tag() {
+    for is_issued_before_payment in [true, false] {
+        let world = World::start().await;
+        let shop = world.create_wallet().await;
+        let [paid, unpaid] = find_colliding_orders(&shop);
+        let uri = shop.create_request(paid.clone()).await.unwrap().uri;
+        if is_issued_before_payment {
+            shop.create_request(unpaid.clone()).await.unwrap();
+        }
+        let invoice = PaymentUri::parse_payee(&uri, shop.genesis().id()).unwrap();
+        world.pay_request(&invoice, 12).await;
+        for (terms, expected) in [(unpaid, RequestStatus::Open), (paid, RequestStatus::Paid)] {
+            assert_eq!(shop.create_request(terms).await.unwrap().status, expected);
+        }
+    }
+}
+
+/// The address has no room for more of the id, and the first copy does not know the second's request.
+///
+/// Trigger: Two copies of a light wallet issue orders with equal terms whose ids share 32 bits of a digest, as 1 of 4 billion pairs do.
+/// Effect: The payment of one also makes the other `paid`.
+/// Severity: Wrong answer.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "another order's payment has counted")]
+async fn payment_counts_for_no_order_of_another_copy_with_its_tag() {
+    let world = World::start().await;
+    let shop = world.create_wallet().await;
+    let (copy, [paid, unpaid]) = (shop.copy_database(), find_colliding_orders(&shop));
+    shop.create_request(unpaid.clone()).await.unwrap();
+    // The two orders get different tag keys, and so different addresses.
+    copy.issue_request(RequestKind::Invoice).await;
+    let uri = copy.create_request(paid).await.unwrap().uri;
+    let invoice = PaymentUri::parse_payee(&uri, shop.genesis().id()).unwrap();
+    world.pay_request(&invoice, 12).await;
+    let status = shop.create_request(unpaid).await.unwrap().status;
+    assert!(
+        status != RequestStatus::Paid,
+        "another order's payment has counted"
+    );
 }

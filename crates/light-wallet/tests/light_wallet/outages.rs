@@ -374,3 +374,41 @@ async fn expired_streams_cause_a_sync_only_after_a_mint() {
     assert!(delay.await.unwrap() < 3 * EPOCH);
     assert_eq!(count_calls(&world, ["GetManifest"]), [2]);
 }
+
+/// Rule RECORD-6. Otherwise only a paid wallet would spend the time that a gateway chooses.
+#[tokio::test(start_paused = true)]
+async fn unpaid_wait_verifies_a_long_proof() {
+    for (descendant_count, is_verified) in [(16, false), (17, true)] {
+        let world = World::start().await;
+        let phone = world.create_wallet().await;
+        let (entry, _) = phone.issue_entry(Invoice, None).await.unwrap();
+        world.set_all_faults(Some(Fault::PaddedProofs { descendant_count }));
+        world.take_calls();
+        tokio::join!(watch_invoice(&phone, &entry, 4), run_traffic(&world, 4));
+        let [stream_count] = count_calls(&world, ["StreamRecords"]);
+        assert_eq!(stream_count > 1, is_verified, "stream_count={stream_count}");
+    }
+}
+
+/// The payment is settled just before all operators lose power, and they return 6 epochs before the deadline.
+#[tokio::test(start_paused = true)]
+async fn wait_continues_until_its_deadline_through_an_outage_of_all_operators() {
+    let world = World::start().await;
+    let phone = world.create_wallet().await;
+    let (entry, invoice) = phone.issue_entry(Invoice, None).await.unwrap();
+    let run_outage = async {
+        world.wait_for_epochs(1).await;
+        world.save_income(REMOTE_SHARD, &invoice, 7);
+        for (fault, epoch_count) in [
+            (Fault::Silent, 3),
+            (Fault::Unreachable, 11),
+            (Fault::NoSeal, 9),
+        ] {
+            world.set_all_faults(Some(fault));
+            world.wait_for_epochs(epoch_count).await;
+        }
+        world.set_all_faults(None);
+    };
+    let (delay, ()) = tokio::join!(watch_invoice(&phone, &entry, 30), run_outage);
+    assert!(delay > Some(23 * EPOCH), "delay={delay:?}");
+}

@@ -361,21 +361,30 @@ async fn upgraded_till_confirms_no_sale_that_an_earlier_release_has_refunded() {
             world.skip_to_midnight(1, 3600);
             world.wait_for_epochs(2).await;
         }
+        let unsynced_till = till.copy_database();
         till.sync().await.unwrap();
-        let script = "DELETE FROM refund_notice_keys; DELETE FROM book_entries";
-        let deletion = (till.context).write_store(move |store| store.sql.run_script(script));
-        deletion.await.unwrap();
-        let till = till.open_again();
-        for (id, expected) in ids
-            .iter()
-            .zip([Err("sale_returned"), Ok(()), Err("sale_returned")])
-        {
-            assert_eq!(confirm_order(&till, id).await, expected, "{id}");
+        let mut tills = vec![shop.import_till_key(&key, ReadMethod::Query).await];
+        for till in [till, unsynced_till] {
+            let script = "DELETE FROM refund_notice_keys; DELETE FROM unsearched_notice_blocks; DELETE FROM book_entries";
+            let deletion = (till.context).write_store(move |store| store.sql.run_script(script));
+            deletion.await.unwrap();
+            tills.push(till.open_again());
+        }
+        for (index, till) in tills.iter().enumerate() {
+            for (id, expected) in
+                (ids.iter()).zip([Err("sale_returned"), Ok(()), Err("sale_returned")])
+            {
+                assert_eq!(
+                    confirm_order(till, id).await,
+                    expected,
+                    "{id} index={index}"
+                );
+            }
         }
     }
 }
 
-/// The fence shows that the shard is not stalled, so the clock is wrong.
+/// The shard has new blocks, so the clock is wrong.
 #[tokio::test(start_paused = true)]
 async fn clock_that_is_ahead_does_not_lengthen_an_invoice() {
     let (world, shop, key) = start_shop().await;

@@ -150,9 +150,14 @@ impl DeviceFactory {
         }
     }
 
+    /// Returns the cursor at which the new wallets of `shard` start.
+    pub fn get_first_cursor(&self, shard: ShardId) -> &Cursor {
+        &self.cursors[usize::from(shard.0)]
+    }
+
     /// Returns the sizes of the trees at which the new wallets of `shard` start.
     pub fn get_first_counts(&self, shard: ShardId) -> LeafCounts {
-        let cursor = &self.cursors[usize::from(shard.0)];
+        let cursor = self.get_first_cursor(shard);
         LeafCounts {
             local: cursor.local_frontier.leaf_count(),
             receipt: cursor.receipt_frontier.leaf_count(),

@@ -25,6 +25,9 @@ use super::{
 };
 use crate::workload::TransactionFactory;
 
+/// The interval of an open web wallet's syncs.
+const WEB_SYNC_EPOCH_COUNT: u64 = 60;
+
 pub(super) struct StorelessSteps {
     pub factory: Arc<DeviceFactory>,
     pub transaction_factory: Arc<TransactionFactory>,
@@ -100,6 +103,12 @@ impl PaymentSteps for StorelessSteps {
     async fn create_invoice(&self, shard: ShardId) -> Result<(Box<Payee>, PaymentUri)> {
         let (wallet, connector) = self.factory.create_storeless_wallet(shard)?;
         let invoice = (wallet.issue_invoice(self.factory.get_first_counts(shard))).await?;
+        let max_age_ms = WEB_SYNC_EPOCH_COUNT * self.factory.genesis().timing.epoch_ms;
+        let (first_cursor, sync_age_ms) = (
+            self.factory.get_first_cursor(shard),
+            rand::random_range(0..=max_age_ms),
+        );
+        Box::pin(wallet.download_spend_prefixes(&invoice, first_cursor, sync_age_ms)).await;
         let request = invoice.request.clone();
         let payee = Payee {
             wallet,

@@ -91,22 +91,32 @@ impl Store<'_> {
             .try_for_each(|&key| self.record_refund_notice(key))
     }
 
-    /// Records that a till which scans has not looked for notices in the blocks that it has read.
-    pub(super) fn mark_blocks_unsearched(&self) -> Result<()> {
-        if (self.account.till_key.as_ref()).is_none_or(|key| key.tag_scheme.is_some()) {
+    fn is_scanning_till(&self) -> bool {
+        (self.account.till_key.as_ref()).is_some_and(|key| key.tag_scheme.is_none())
+    }
+
+    /// Records that a till which scans can lack the refunds up to now. It has read their blocks without
+    /// looking for notices, or release 0.4.0 has made them without one.
+    pub(crate) fn mark_blocks_unsearched(&self) -> Result<()> {
+        if !self.is_scanning_till() {
             return Ok(());
         }
         self.sql
             .run_script("DELETE FROM unsearched_notice_blocks")?;
+        let timestamp_ms = self.now_ms.max(self.read_cursor()?.timestamp_ms());
         let sql = "INSERT INTO unsearched_notice_blocks VALUES (?1)";
-        (self.sql).execute_statement(sql, &[&self.read_cursor()?.height()])
+        self.sql.execute_statement(sql, &[&timestamp_ms])
     }
 
-    /// Returns 0 if the till has searched every block that it has read.
-    pub(crate) fn read_last_unsearched_height(&self) -> Result<u64> {
-        let sql = "SELECT last_height FROM unsearched_notice_blocks";
-        let height = self.sql.query_first_row(sql, &[], |row| row.get(0))?;
-        Ok(height.unwrap_or(0))
+    /// Tells whether this release opens a till that scans for the first time.
+    pub(crate) fn lacks_unsearched_time(&self) -> Result<bool> {
+        Ok(self.is_scanning_till() && self.read_unsearched_time_ms()?.is_none())
+    }
+
+    /// Returns the time of [`Self::mark_blocks_unsearched`].
+    pub(crate) fn read_unsearched_time_ms(&self) -> Result<Option<u64>> {
+        let sql = "SELECT last_timestamp_ms FROM unsearched_notice_blocks";
+        self.sql.query_first_row(sql, &[], |row| row.get(0))
     }
 
     /// Makes a till that scans look for a payment to the return address of `sale`, on each day up to now.

@@ -8,8 +8,8 @@ CREATE TABLE refund_notice_keys (
 -- The sales of a till whose refund notice it has found.
 CREATE TABLE refund_notices (receipt BLOB PRIMARY KEY) STRICT, WITHOUT ROWID;
 
--- At most one row. An earlier release has read the blocks up to this height without looking for notices.
-CREATE TABLE unsearched_notice_blocks (last_height INTEGER NOT NULL) STRICT;
+-- At most one row. A till that scans can lack the refunds in the blocks up to this time, at which this release has first opened it.
+CREATE TABLE unsearched_notice_blocks (last_timestamp_ms INTEGER NOT NULL) STRICT;
 
 -- `store/derived_rows.rs` writes them again, with those that a process of release 0.3.0 has omitted.
 DELETE FROM book_entries;
