@@ -109,8 +109,12 @@ async fn read_collections(wallet: &Wallet) -> Result<Collections> {
 
 /// Pays the shielded fees that no payment has delivered. Less than a fee waits for the next collection.
 async fn send_shielded_fees(wallet: &Wallet, payee: &PaymentUri) -> Result<()> {
+    read_collections(wallet).await?;
+    // The treasury may have spent them. The history is read last, so it has a concurrent run's payment that the balance lacks.
+    let balance = wallet.get_balance().await?.private.0;
     let collections = read_collections(wallet).await?;
-    let amount = (collections.compute_unsent_amount()).saturating_sub(wallet.genesis().fee.0);
+    let amount =
+        (collections.compute_unsent_amount().min(balance)).saturating_sub(wallet.genesis().fee.0);
     if amount == 0 {
         return Ok(());
     }

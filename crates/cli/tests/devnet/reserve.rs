@@ -92,6 +92,7 @@ fn reserve_guide_works_and_one_officer_cannot_move_the_reserve() {
     check_replaced_order(&devnet);
     check_reserved_ids(&devnet);
     check_moved_float(&devnet);
+    check_spent_fees(&devnet);
 }
 
 fn check_refusals(devnet: &TestDevnet) {
@@ -227,6 +228,21 @@ fn check_moved_float(devnet: &TestDevnet) {
         .replace("--float float", "--float empty")
         .replace("--timeout 200", "--timeout 3");
     assert_error(devnet.root.path(), &issue, "cannot receive a tranche");
+}
+
+/// A collection is killed after its shield, and the treasury then spends those fees.
+fn check_spent_fees(devnet: &TestDevnet) {
+    let payee = devnet.run("wallet --dir payee create --network net/network.toml --shard 0");
+    let to = format!("--to {}", payee["address"].as_str().unwrap());
+    let collection = format!("reserve --dir fees collect-fees --network net/network.toml {to}");
+    let mut interrupted = RunningCommand::start(devnet, &collection);
+    while !(interrupted.wait_for_line("Submitted \"fees-shield")).ends_with("shard 0\n") {}
+    drop(interrupted);
+    devnet.wait_for_condition("the fees are shielded", || {
+        devnet.run("wallet --dir fees/shard-0 balance")["private"] != "0.00"
+    });
+    devnet.run(&format!("wallet --dir fees/shard-0 send --all {to}"));
+    devnet.run(&collection);
 }
 
 fn check_books(devnet: &TestDevnet) {
