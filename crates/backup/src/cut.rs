@@ -103,8 +103,12 @@ impl CutFinder {
             || digests.and_then(|digests| digests.get(&point.height)) == Some(&point.digest)
     }
 
-    /// Advances the restore points as far as possible, and returns them.
-    pub fn advance_cut(&mut self, epoch_ms: u64) -> BTreeMap<ChainId, Point> {
+    /// Advances the restore points as far as possible, and returns them. No batch of `stopped_shards` is overdue.
+    pub fn advance_cut(
+        &mut self,
+        epoch_ms: u64,
+        stopped_shards: &[ChainId],
+    ) -> BTreeMap<ChainId, Point> {
         let max_delay_ms = MAX_SEAL_DELAY_EPOCH_COUNT * epoch_ms;
         let get_root = |cut: &Cut| &self.candidates[&ChainId::Root][cut[&ChainId::Root]].point;
         let tips =
@@ -114,6 +118,7 @@ impl CutFinder {
         let observed_ms = self.find_observed_time_ms(&tips, &consistent);
         let decided = self.lower_cut(consistent.clone(), |cut, chain, batch| {
             let is_overdue = batch.height > newest_root.get_cited_height(chain)
+                && !stopped_shards.contains(&chain)
                 && observed_ms.saturating_sub(batch.timestamp_ms) > max_delay_ms;
             batch.height > get_root(cut).get_cited_height(chain) && !is_overdue
         });

@@ -458,11 +458,34 @@ impl Recorder {
         (self.network_file).save(self.get_configuration_number(), key_changes)
     }
 
+    /// Returns the shards whose tip has not accepted the root's last record. That record may have abandoned the seals of
+    /// their batches, and their own records may abandon the batches.
+    fn list_stopped_shards(&mut self) -> Result<Vec<ChainId>, BackupError> {
+        let root = (self.chains.get(&ChainId::Root)).and_then(|root| root.tip_header.as_ref());
+        let Some(record) = root.and_then(Header::last_record).cloned() else {
+            return Ok(Vec::new());
+        };
+        let mut stopped_shards = Vec::new();
+        for chain in Vec::from_iter(self.chains.keys().copied()) {
+            if matches!(chain, ChainId::Shard(_))
+                && let Ok(tip) = self.read_tip_header(chain)?
+                && !tip.get_cited_branch(ChainId::Root).has_accepted(&record)
+            {
+                stopped_shards.push(chain);
+            }
+        }
+        Ok(stopped_shards)
+    }
+
     /// Writes the new blocks, if the increment `is_required` or a restore point advances.
     fn write_increment(&mut self, is_required: bool) -> Result<(), BackupError> {
         let genesis = self.committees.genesis().clone();
         let (mut chains, mut frames, mut has_advanced) = (BTreeMap::new(), BTreeMap::new(), false);
-        for (chain, point) in self.cut_finder.advance_cut(genesis.timing.epoch_ms) {
+        let stopped_shards = self.list_stopped_shards()?;
+        for (chain, point) in self
+            .cut_finder
+            .advance_cut(genesis.timing.epoch_ms, &stopped_shards)
+        {
             let recorded = self
                 .chains
                 .get_mut(&chain)

@@ -147,3 +147,44 @@ fn continues_without_a_configuration_that_a_restore_has_undone() {
         );
     }
 }
+
+/// The restored root runs before its shards do. Its blocks say nothing about the lost seal of the stored batch.
+#[test]
+fn a_restored_root_does_not_admit_a_batch_that_the_restore_has_undone() {
+    let mut test = TestBackup::new();
+    test.settle_payments(1);
+    let base = test.ledger.clone();
+    test.save_payment();
+    let restored_height = test.record_ledger().chains[&SHARD].restore_point.height;
+    assert_eq!(restored_height, base.chains[&SHARD].state.header.height);
+
+    let mut tip_heights = LedgerSource::new(&base).tip_heights;
+    test.ledger = base;
+    let signed = test.ledger.create_record(ChainId::Root, 1);
+    test.ledger.apply_record(&signed.record).unwrap();
+    let zones = [ZONE, ChainId::Zone(ZoneId(1))];
+    (0..5).for_each(|_| test.ledger.advance_epoch(&zones));
+    let root_height = test.ledger.chains[&ChainId::Root].state.header.height;
+    tip_heights.insert(ChainId::Root, root_height);
+    // The second recorder knows the shard's tip only from the files.
+    for _ in 0..2 {
+        let mut source = LedgerSource::new(&test.ledger);
+        source.tip_heights.clone_from(&tip_heights);
+        let chains = test.record_from([source]).chains;
+        assert_eq!(chains[&ChainId::Root].restore_point.height, root_height);
+        assert_eq!(chains[&SHARD].restore_point.height, restored_height);
+    }
+}
+
+/// The shard has accepted the root's record and runs, while its zone is down.
+#[test]
+fn a_restore_point_takes_an_overdue_batch_after_a_record_of_the_root() {
+    let mut test = TestBackup::new();
+    test.save_payment();
+    let signed = test.ledger.create_record(ChainId::Root, 1);
+    test.ledger.accept_record(SHARD, &signed).unwrap();
+    test.ledger.apply_record(&signed.record).unwrap();
+    (0..5).for_each(|_| test.ledger.advance_epoch(&[ZONE]));
+    test.record_ledger();
+    test.assert_all_restored();
+}
