@@ -125,6 +125,37 @@ test("a payment whose transaction has failed stays one pending row until it is p
   await expect(member.history.filter({ hasText: "Tea" })).toHaveText([/−3.34Settled/]);
 });
 
+test("a confirmed payment continues after a reload while no sync succeeds", async ({ devnet, openPhone }) => {
+  const member = await openPhone();
+  await member.createFundedWallet("100");
+  const { uri } = await devnet.runCommand<{ uri: string }>("wallet --dir employer request --amount 5");
+  await member.context.route("**/SubmitAndFollow", (route) => route.abort());
+  await member.context.route("**/GetProvingKey", () => {});
+  await member.page.goto(`${devnet.url}#/pay/${uri}`);
+  await member.page.evaluate(() => caches.delete("proving-keys"));
+  await member.page.reload();
+  await member.unlockWallet();
+  await member.tapControl("Pay 5.01");
+  await member.expectHeading("Pending");
+
+  // The order has no transaction yet, and must outlast a start without any gateway.
+  const isGateway = ({ origin }: URL) => devnet.gatewayUrls.includes(origin);
+  await member.page.reload();
+  await member.context.unrouteAll();
+  await member.context.route(isGateway, (route) => route.abort());
+  await member.unlockWallet();
+  await sleep(FREEZE_EPOCH_COUNT * devnet.epochMs);
+  await member.expectHeading("Pending");
+
+  await member.context.route(isGateway, (route) =>
+    /\/(Query|GetManifest|GetSegment|StreamSegments)$/.test(route.request().url())
+      ? route.abort()
+      : route.continue(),
+  );
+  await member.expectHeading("Settled");
+  await member.expectBalance("94.99");
+});
+
 test("a notice blames the cooperative's network for its outages, and not the phone", async ({
   devnet,
   openPhone,
