@@ -23,6 +23,7 @@ mod issuing;
 mod key_downloads;
 mod ledger;
 mod model;
+mod move_races;
 mod moved_payrolls;
 mod moves;
 mod observer;
