@@ -245,8 +245,8 @@ fn clear_commands_warn_and_move_money() {
 
 #[test]
 fn killed_payment_without_id_is_not_paid_again() {
-    let payer = TestWallet::create_funded("killed-payer");
-    let payee = TestWallet::set_up("killed-payee", "0", None);
+    let payer = TestWallet::create_funded("idless-payer");
+    let payee = TestWallet::set_up("idless-payee", "0", None);
     let json = payee.run_command(&["address", "--clear"]).expect_success();
     let clear_address = get_text(&json, "address");
     (payer.run_command(&["unshield", "--amount", "40", "--allow-delay"])).expect_success();
