@@ -239,6 +239,37 @@ async fn a_replaced_history_is_reported_after_the_loss_of_the_store() {
     }
 }
 
+/// Rule RESTART-4. Both restores have the same first view, and the source has the longer branch of the earlier one.
+#[tokio::test]
+async fn a_source_with_the_branch_of_an_earlier_restore_causes_no_conflict() {
+    let [undone, current] = [(1, 8), (1000, 3)].map(|(delay_ms, block_count)| {
+        let mut network = start_branch(1, 1);
+        network.run_epochs(2);
+        let mut record = network.ledger.create_record(SHARD_CHAIN, 1).record;
+        record.nonces[0] = delay_ms;
+        network.ledger.apply_record(&record).unwrap();
+        network.ledger.now_ms += delay_ms;
+        (0..block_count).for_each(|_| network.save_payments(SHARD, 1));
+        network.publish_blocks();
+        network
+    });
+    (current.assert_follows(&current.start_gateway().await, SHARD_CHAIN)).await;
+    let data_directory = current.build_config().data_directory;
+    let gateway = undone.start_gateway_with(|config| config.data_directory = data_directory);
+    let gateway = gateway.await;
+    wait_until(async || {
+        let (_, text) = gateway.get_page("/ready").await;
+        assert!(!text.contains("archive_conflict"), "{text}");
+        let metric = "invalid_responses_total{chain=\"shard-0\"}";
+        gateway
+            .get_metric(metric)
+            .await
+            .filter(|count| *count > 0.0)
+    })
+    .await;
+    current.assert_follows(&gateway, SHARD_CHAIN).await;
+}
+
 /// Starts a network of 10 s epochs whose genesis is `age_ms` in the past.
 fn start_old_network(age_ms: u64) -> MockNetwork {
     MockNetwork::start_with(2, 1, |parameters| {

@@ -1616,7 +1616,7 @@ fn a_node_signs_no_first_view_that_is_far_from_its_clock() {
     });
 }
 
-/// Node 6 has a promise that is minutes ahead of all clocks, as after the correction of its own, and the record needs it.
+/// Nodes 6 and 7 have a promise that is minutes ahead of all clocks, as after the correction of theirs. Only node 6 signs again.
 #[test]
 fn a_signature_from_a_fast_clock_blocks_no_later_proposal() {
     run_standard_network(&ALL_CHAINS, async |network| {
@@ -1625,7 +1625,7 @@ fn a_signature_from_a_fast_clock_blocks_no_later_proposal() {
         let mut misdated = operators.propose_record(SHARD).await.unwrap();
         for _ in 0..4 {
             misdated.record.abandoned_views[0].end += 50_000 * 256;
-            let result = operators.sign_record(network, &misdated, 6..7, &[LostLog]);
+            let result = operators.sign_record(network, &misdated, 6..8, &[LostLog]);
             result.await.unwrap();
         }
         let proposal = operators.recover_chain(network, SHARD, &[LostLog]).await;
