@@ -160,3 +160,11 @@ The build was e4898914, on a cluster of the same shape, which cost 153 core-hour
 4. Generators shed 99 payments in the outages and about 6,000 around the power loss as their own overload, and none collapsed.
 
 Neither run had 64 shards, 20,000 transfers/s or 5,000 member payments/s, so the full-size figures are still those of the third.
+
+## Questions for the sixth run
+
+The fixes of the fourth and fifth run have never had 64 shards or 5,000 member payments/s, and every new sale now downloads the prefixes of recent spends.
+A smaller cluster cannot answer for the size at which the third run failed, so this one has its shape, with the build of release 0.5.0.
+
+1. Does any payment, wait or sync fail at the peak, healthy or with a site cut off, and what is the p99 from Pay to `paid`?
+2. Does a wait miss a settled payment around an outage of the root or a zone, rolling restarts, or a power loss?
