@@ -227,3 +227,26 @@ async fn confirmed_run_repays_no_wage_that_another_device_has_paid_since_its_pla
     );
     phone.verify_restore(90 - 2 * FEE).await;
 }
+
+/// The payments hold the head in turn, more often than a run may conflict.
+#[tokio::test(start_paused = true)]
+async fn repetition_waits_its_turn_beside_unrelated_payments() {
+    let world = World::start().await;
+    let phone = world.create_funded_wallet(1000).await;
+    let (wages, options) = (build_wages(&world, [10]), build_amendment_options(None));
+    world.start_refunds(REMOTE_SHARD).await;
+    run_file(&phone, &wages, None).await.unwrap();
+    world.cut_off_chains(&[]);
+    world.wait_for_epochs(6).await;
+    let plan = phone.plan_payroll(ID.parse().ok(), wages, &options);
+    let plan = plan.await.unwrap();
+    let saved_options = build_options(WaitTarget::Saved);
+    let pay_supplier = async |index| {
+        let request = phone.build_payment(&format!("supplier-{index}"), HOME_SHARD, 1);
+        phone.pay(&request, &saved_options).await.unwrap();
+    };
+    let payments = futures::future::join_all((0..28).map(pay_supplier));
+    let (_, result) = tokio::join!(biased; payments, phone.run_payroll(&plan, &options));
+    assert_eq!(result.map_err(|error| error.code()), Ok(()));
+    assert_eq!(phone.read_status(ID).await, PaymentStatus::Settled);
+}

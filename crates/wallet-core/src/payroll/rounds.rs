@@ -1,6 +1,9 @@
 //! Makes the transactions of a payroll in rounds, and plans again after each (rule LOCK-5).
 
-use std::sync::Arc;
+use std::sync::{
+    Arc,
+    atomic::{AtomicU64, Ordering},
+};
 
 use shardnote_protocol::text::PaymentId;
 
@@ -16,12 +19,7 @@ use crate::{
 
 /// Makes each of `jobs` skip once the facts from which its round was planned have changed. A job that
 /// loses its inputs during its proof runs again by itself.
-fn skip_outdated_jobs(
-    store: &Store,
-    id: &PaymentId,
-    jobs: Vec<Job>,
-    depends_on_other_payments: bool,
-) -> Result<Vec<Job>> {
+fn skip_outdated_jobs(store: &Store, id: &PaymentId, jobs: Vec<Job>) -> Result<Vec<Job>> {
     let read_version = |store: &Store, id: &PaymentId| -> Result<_> {
         Ok((
             store.read_newest_revision(id)?,
@@ -37,10 +35,32 @@ fn skip_outdated_jobs(
             // Rule LOCK-3: the revision is read in the same database transaction as the lock.
             if read_version(store, &id)? != version
                 || (is_id_derived && store.has_other_wage_after(&id, sequence)?)
-                || (depends_on_other_payments && store.has_other_payment_after(&id, sequence)?)
             {
                 return Ok(Step::Skip);
             }
+            job(store)
+        })
+    });
+    Ok(jobs.collect())
+}
+
+/// Makes each of `jobs` first repeat the checks of `read_work` if the wallet has stored another payment since
+/// they have last passed. A job that waits for a light wallet's head thus keeps waiting within its round.
+fn recheck_after_other_payments(
+    store: &Store,
+    id: &PaymentId,
+    jobs: Vec<Job>,
+    read_work: Arc<impl Fn(&Store) -> Result<PayrollWork> + MaybeSendSync + 'static>,
+) -> Result<Vec<Job>> {
+    let checked_sequence = Arc::new(AtomicU64::new(store.read_last_sequence()?));
+    let jobs = jobs.into_iter().map(|job| -> Job {
+        let (id, read_work) = (id.clone(), Arc::clone(&read_work));
+        let checked_sequence = Arc::clone(&checked_sequence);
+        Arc::new(move |store| {
+            if store.has_other_payment_after(&id, checked_sequence.load(Ordering::Relaxed))? {
+                read_work(store)?;
+            }
+            checked_sequence.store(store.read_last_sequence()?, Ordering::Relaxed);
             job(store)
         })
     });
@@ -77,9 +97,12 @@ pub(super) async fn run_rounds(
             if remaining_counts == [0; 3] {
                 return Ok(None);
             }
-            let jobs = backend.plan_payroll_round(store, &work, round_options)?;
+            let mut jobs = backend.plan_payroll_round(store, &work, round_options)?;
+            if depends_on_other_payments {
+                jobs = recheck_after_other_payments(store, &work.id, jobs, read_work)?;
+            }
             Ok(Some((
-                skip_outdated_jobs(store, &work.id, jobs, depends_on_other_payments)?,
+                skip_outdated_jobs(store, &work.id, jobs)?,
                 remaining_counts,
                 store.read_cursor()?.timestamp_ms(),
             )))
