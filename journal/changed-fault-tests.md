@@ -1,7 +1,7 @@
 # Second readings of changed fault tests
 
 Reviews of 0.4.0 and of the later fixes listed fault tests that had been loosened, replaced or deleted. A model that wrote none of them
-read each change before release 0.5.0. It ran only the tests that it changed, and it made the two changes to the promise check itself.
+read each change before release 0.5.0. It ran only the tests that it changed, and it made the changes to the promise check, which another model read.
 
 ## Changes since 0.4.0
 
@@ -11,12 +11,14 @@ read each change before release 0.5.0. It ran only the tests that it changed, an
 | `a_late_peer_is_named_at_once…` | A named peer now cancels the other calls, so the test no longer showed their answers | **Restored.** The wallet's next call, with the spare operator, must get all three answers |
 | `two_moved_nodes_connect…` | 120 s instead of 5 | As strict. The 5 s were how long an expected failure waited, and it never passed with them. Without SEAT-9 the nodes never connect, so any limit shows that, and a shorter one would assert speed on real processes |
 | `catch-up` | `peer_late` counts as an injected fault, although a healthy peer can be late | As strict. A wallet uses 4 of the 5 operators, and replaces a named peer with the fifth. So after any named peer it has called all five, the faulty one included |
-| The tests of recovery records | They no longer expect first views that are multiples of 2^40, and one submits its configuration to all root nodes | As strict. They still require one abandoned range for each recovery and a higher view for a later proposal, and `config submit` calls all nodes too |
+| The tests of recovery records | They no longer expect first views that are multiples of 2^40, and one submits its configuration to all root nodes | As strict. They still require one abandoned range for each recovery and a higher view for a later proposal, and `config submit` calls all nodes too. Another reader calls that submission looser, and accepts it for the same reason |
 | `wait_shows_a_customer_of_three_concurrent_invoices` | Its successor expects `stale` instead of the payment | As strict for the wrong answer, which is gone. The third wait still cannot show its payment |
 | `new_invoice_is_paid_and_spendable_without_a_sync` | It pays under a generated id | Narrower, by [a fix](bugs/light-successor-pays-id-during-move.md) that makes a chosen id sync. The web wallet generates its ids |
 | The soak | 16 to 128 MiB of growth outside the caches, instead of 3% of all memory | **Not as strict below 533 MiB, and not restored.** The 3% failed without a leak, because bounded caches fill for a day, and one flush adds 19 MiB to a root node of 75. The new one adds absolute bounds, and found a planted leak of 2 MiB a minute in 60 of 66 processes, and of 1 MiB in 33 ([allocator](allocator.md#the-soak)). A slower leak passes, and no whole soak has run with these limits |
-| The promise check's `privacy` | A binary amount that is in only one history or log file is no violation | Two upgrade runs of two matched such an amount, in the salted checksums of one gateway's history. The second had 615,854 sequences of that form, of which 661 amounts match 0.22 by chance. Those files hold blocks, so a leak is in every copy: the public control is in 20 histories. The rule leaves 106,284 sequences, or 0.04 matches. The devnet's supply allows no larger amounts, and a threshold would miss a single leak |
-| The promise check's `send --all` | The shop may keep 0.01 | The old expectation was wrong; see [the cause](manual-contradictions.md#send---all-left-001). The sum of all balances and fees must still be exact |
+| The promise check's `privacy` | A binary amount that is in only one history file is no violation | Two upgrade runs of two matched such an amount, in the salted checksums of one gateway's history. The second had 615,854 sequences of that form, of which 661 amounts match 0.22 by chance. Those files hold final blocks, so a leak is in every copy: the public control is in 20 histories. A first version also exempted a single vote log, which left 0.04 matches. A second reader found that looser, because a log can hold a block that no other has. Without it, about 0.07 remain (derived). The devnet's supply allows no larger amounts, and a threshold would miss a single leak |
+| The promise check's `send --all` | The shop may keep 0.01 | The old expectation was wrong; see [the cause](manual-contradictions.md#send---all-left-001). The sum of all balances and fees must still be exact. A second reader calls it slightly looser, and accepts it |
+| The upgrade check | It follows the steps from 0.4.0, and the old audit must pass instead of fail | As strict, by a second reader. That audit fails only after a recovery record of 0.5.0 |
+| The unit tests of reported addresses | They follow [a new rule](bugs/moved-nodes-split-their-reports.md) | As strict, by that second reader |
 
 ## Changes before 0.4.0
 

@@ -54,13 +54,13 @@ def find_patterns(paths: list[Path], patterns: set[bytes]) -> list[tuple[bytes, 
 
 
 def is_checksum_match(pattern: bytes, paths: list[Path]) -> bool:
-    """Tells whether a binary amount is only in one copy of blocks that every node of a chain stores.
+    """Tells whether a binary amount is only in one copy of the final blocks, which many processes store.
 
     Each copy has its own salted checksums beside zeros, and 31 bits match one of those by chance.
     """
     is_binary_amount = len(pattern) == BINARY_AMOUNT_SIZE and bytes(4) in (pattern[:4], pattern[4:])
-    has_blocks = paths[0].suffix == ".wal" or bool({"history", "root-blocks"} & {*paths[0].parts})
-    return is_binary_amount and has_blocks and len(paths) == 1
+    has_final_blocks = bool({"history", "root-blocks"} & {*paths[0].parts})
+    return is_binary_amount and has_final_blocks and len(paths) == 1
 
 
 def check_privacy(scenario: Scenario) -> Cases:

@@ -123,7 +123,7 @@ class UpgradeScenario(Scenario):
             actual = self.devnet.get_running_executable(name)
             self._expect_value(f"{name} executable", actual, self.new_executable)
         self._run_audit()
-        # The ledger's formats are the same, so an auditor can upgrade at any time.
+        # The old release can verify every block until the new one writes a recovery record.
         self.audits.append(self.devnet.inspect_network("audit", self.old_executable))
 
     def _upgrade_backup(self) -> None:
