@@ -63,6 +63,8 @@ The protocol version, blocks, stores and vote logs are those of 0.4.0.
 | Repeating a payroll more often needs an approval, or ends with `wage_paid_separately` | [unnamed-repetition-pays-former-address](bugs/unnamed-repetition-pays-former-address.md), [run-misses-separate-payment](bugs/run-misses-separate-payment.md) |
 | Each false report delays the connection of two moved nodes by 10 s | [moved-nodes-split-their-reports](bugs/moved-nodes-split-their-reports.md) |
 | For a wallet, a replaced key counts among the 3 faulty members until a certificate names its change | [abandoned-key-change-blocks-fences](bugs/abandoned-key-change-blocks-fences.md) |
+| If the root and a shard have both stopped, some undecided batches wait in a backup for the shard's record or a seal | [restored-root-admits-undone-batch](bugs/restored-root-admits-undone-batch.md) |
+| A web payment that cannot be paid shows its error only after the next sync | [web-order-waits-for-a-sync](bugs/web-order-waits-for-a-sync.md) |
 
 ## Speed
 
@@ -99,6 +101,8 @@ The protocol version, blocks, stores and vote logs are those of 0.4.0.
 | With fewer than 4 operators, each claim code downloads the ledger from the day before its funding, and a starting server that since its last sync | [claims-need-four-operators](bugs/claims-need-four-operators.md), [light-server-needs-four-operators-to-start](bugs/light-server-needs-four-operators-to-start.md) |
 | `backup --from` reads the blocks after the restore points once more, and again for each 2,048 | [long-survivor-leaves-old-restore-point](bugs/long-survivor-leaves-old-restore-point.md) |
 | Each submission of a tranche syncs the float | [tranche-to-moved-float](bugs/tranche-to-moved-float.md) |
+| With a clock that is ahead, each invoice takes 2 epochs longer, and at most 10 s | [clock-ahead-lengthens-invoices](bugs/clock-ahead-lengthens-invoices.md) |
+| Every wait verifies an update whose proof has over 16 descendants | [long-proof-shows-a-record](bugs/long-proof-shows-a-record.md) |
 
 ## Memory
 
