@@ -32,6 +32,8 @@ that reaches fewer than 4 operators. While its syncs fail, such a server repeats
 
 With this check, a server's sale waits only 2 epochs for its probe: the first one of an outage had taken 17.6 s
 (`sale_of_a_server_does_not_wait_for_a_silent_operator`). A command may have no recent sync, so it still waits for the probe's timeouts.
+A tester found that the scan after a match counted as the sync that resumes the probes, so later sales of the outage waited again
+(`failed_probe_is_not_repeated_after_a_scan`).
 
 **Tests.** `running_light_copy_issues_no_invoice_just_after_a_move`, `new_sale_waits_for_the_first_sync_of_an_application` and
 `server_with_one_operator_issues_no_invoice_after_a_move` failed without it. `new_sale_needs_a_query_only_after_a_payment_of_another_device` lists the calls.

@@ -538,6 +538,10 @@ impl Backend for LightBackend {
         })
     }
 
+    fn count_syncs(&self) -> u64 {
+        self.origins.count_syncs()
+    }
+
     fn poll_chain(&self) -> BoxFuture<'_, Result<SyncState>> {
         Box::pin(self.poll_wallet())
     }

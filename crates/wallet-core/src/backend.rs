@@ -82,6 +82,11 @@ pub trait Backend: MaybeSendSync {
         self.prepare_request(RequestKind::Standing)
     }
 
+    /// Returns how many syncs of a light wallet have succeeded in this process. A scan that replaces one does not count.
+    fn count_syncs(&self) -> u64 {
+        0
+    }
+
     /// Like [`Self::poll_chain`], for a caller that waits only for `request`.
     fn poll_request(&self, _request: WatchedRequest) -> BoxFuture<'_, Result<SyncState>> {
         self.poll_chain()

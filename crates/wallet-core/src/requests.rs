@@ -203,10 +203,9 @@ pub(crate) async fn look_for_move(context: &Context, backend: &dyn Backend) -> R
 /// Rule HEAD-9. A probe needs the operators of a sync, and fails only after their timeouts. So after a
 /// failure, no sale waits for another one until a sync has succeeded.
 pub(crate) async fn probe_before_sale(payer: &Payer) -> Result<()> {
-    let (context, failure_height) = (&payer.context, &payer.probe_failure_height);
-    let synced_block = context.read_store(|store| store.read_synced_block());
-    let height = Some(synced_block.await?.height);
-    let has_failed = *failure_height.lock().expect("no holder panics") == height;
+    let (context, failed_probe) = (&payer.context, &payer.failed_probe_sync_count);
+    let sync_count = Some(payer.backend.count_syncs());
+    let has_failed = *failed_probe.lock().expect("no holder panics") == sync_count;
     if has_failed {
         return Ok(());
     }
@@ -217,7 +216,7 @@ pub(crate) async fn probe_before_sale(payer: &Payer) -> Result<()> {
     };
     let probe = look_for_move(context, &*payer.backend);
     if (context.clock.run_with_timeout(timeout, probe).await).transpose()? != Some(true) {
-        *failure_height.lock().expect("no holder panics") = height;
+        *failed_probe.lock().expect("no holder panics") = sync_count;
     }
     Ok(())
 }

@@ -69,6 +69,7 @@ pub(crate) struct WaitOrigins(Arc<Mutex<Origins>>);
 struct Origins {
     /// The start and the checkpoint of this process's last complete sync.
     sync: Option<(Duration, Cursor)>,
+    sync_count: u64,
     /// The start of its last sync that has passed a fence.
     read_time: Duration,
     /// The last request that this process has issued, until a wait takes it.
@@ -133,6 +134,7 @@ impl WaitOrigins {
         let is_stale = context.read_sync_state_for(question).await?.is_stale;
         let mut origins = self.lock_origins();
         origins.sync = Some((started_at, cursor));
+        origins.sync_count += 1;
         if !is_stale {
             origins.read_time = origins.read_time.max(started_at);
         }
@@ -164,6 +166,11 @@ impl WaitOrigins {
         self.lock_origins().first_position =
             find_first_position(&checkpoint.cursor, status, timing.epoch_ms);
         pool.commit_findings(checkpoint, |_| Ok(())).await
+    }
+
+    /// Returns how often [`Self::run_sync`] has succeeded.
+    pub fn count_syncs(&self) -> u64 {
+        self.lock_origins().sync_count
     }
 
     fn get_read_time(&self) -> Duration {

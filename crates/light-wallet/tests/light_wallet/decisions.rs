@@ -189,6 +189,34 @@ async fn server_with_one_operator_issues_no_invoice_after_a_move() {
     }
 }
 
+/// The payment of another device makes the server scan, which shows nothing about the operators.
+#[tokio::test(start_paused = true)]
+async fn failed_probe_is_not_repeated_after_a_scan() {
+    let world = World::start().await;
+    let phone = world.create_funded_wallet(100).await;
+    let server = phone.copy_database();
+    let create_sale = async || {
+        let id = generate_payment_id();
+        let terms = RequestTerms {
+            id,
+            ..build_terms(12)
+        };
+        world.take_calls();
+        server.create_probed_sale(terms).await.unwrap();
+        Vec::from_iter(world.take_calls().iter().map(|call| call.method))
+    };
+    (0..2).for_each(|index| world.set_fault(index, Some(Fault::Unreachable)));
+    assert!(create_sale().await.contains(&"GetManifest"));
+    phone.pay_member("rent", HOME_SHARD, 10).await;
+    assert!(create_sale().await.contains(&"GetSegment"));
+    assert!(!create_sale().await.contains(&"GetManifest"));
+
+    world.set_all_faults(None);
+    world.wait_for_epochs(2).await;
+    server.sync().await.unwrap();
+    assert!(create_sale().await.contains(&"GetManifest"));
+}
+
 /// No query gets an answer, so a probe fails only after its timeouts.
 #[tokio::test(start_paused = true)]
 async fn sale_of_a_server_does_not_wait_for_a_silent_operator() {

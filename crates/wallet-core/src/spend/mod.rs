@@ -57,8 +57,8 @@ pub(crate) struct Payer {
     /// `None` in a view-only wallet.
     pub spending_key: Option<SpendingKey>,
     pub active_ids: ActiveIds,
-    /// The synced height at which the probe before a sale has last failed.
-    pub probe_failure_height: std::sync::Mutex<Option<u64>>,
+    /// [`Backend::count_syncs`] at the last head probe that has failed.
+    pub failed_probe_sync_count: std::sync::Mutex<Option<u64>>,
     /// Whether the network file lists enough operators for private queries.
     pub has_query_operators: bool,
 }
