@@ -60,7 +60,7 @@ The protocol version, blocks, stores and vote logs are those of 0.4.0.
 | Until the root returns, the views of the zone nodes that know the configuration fail | [unshared-configuration-halts-a-zone](bugs/unshared-configuration-halts-a-zone.md) |
 | A peer that withholds a record's block delays each attempt by one request timeout | [signers-miss-record-block](bugs/signers-miss-record-block.md) |
 | The wait of a third copy ends with `stale` if one payer has paid the invoices of two others, whether or not it was paid itself | [wait-on-a-third-copy-misses-its-payment](bugs/wait-on-a-third-copy-misses-its-payment.md) |
-| Repeating a payroll more often needs an approval, or ends with `wage_paid_separately` | [unnamed-repetition-pays-former-address](bugs/unnamed-repetition-pays-former-address.md), [run-misses-separate-payment](bugs/run-misses-separate-payment.md) |
+| More repetitions of a payroll need an approval, or end with `wage_paid_separately` | [unnamed-repetition-pays-former-address](bugs/unnamed-repetition-pays-former-address.md), [run-misses-separate-payment](bugs/run-misses-separate-payment.md) |
 | Each false report delays the connection of two moved nodes by 10 s | [moved-nodes-split-their-reports](bugs/moved-nodes-split-their-reports.md) |
 | For a wallet, a replaced key counts among the 3 faulty members until a certificate names its change | [abandoned-key-change-blocks-fences](bugs/abandoned-key-change-blocks-fences.md) |
 | If the root and a shard have both stopped, some undecided batches wait in a backup for the shard's record or a seal | [restored-root-admits-undone-batch](bugs/restored-root-admits-undone-batch.md) |
@@ -134,8 +134,9 @@ The protocol version, blocks, stores and vote logs are those of 0.4.0.
 
 ## The upgrade
 
-`scripts/check-promises --upgrade-from` passed with `--epoch-ms 1500 --load-rate 20` on a saturated machine, with real proofs for its 743 payments. While
-the nodes restarted in turns, its 102 timed cross-shard payments took at most 1.22 epochs.
+`scripts/check-promises --upgrade-from` passed at 15258abf and at f4ecfa95, with `--epoch-ms 1500 --load-rate 20` on a saturated machine. The second run
+had 678 payments with real proofs. While the nodes restarted in turns, its 105 timed cross-shard payments took at most 1.4 epochs. Two earlier runs, one with
+separate roles, failed only by [errors of the check](changed-fault-tests.md). The web wallet's upgrade passed at 6a46018f.
 
 That network has no recovery record, so a model upgraded another by hand, whose shard 0.4.0 had recovered. Payments settled at every stage. As the
 changelog says, a wallet of 0.4.0 was stale from the fifth upgraded node on, at the latest, until its own upgrade. A second recovery with 0.5.0 and

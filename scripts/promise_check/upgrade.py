@@ -20,7 +20,7 @@ from .scenario import LOAD_EPOCH_COUNT, Scenario
 BACKUP_DIRECTORY = f"{NETWORK_DIRECTORY}/backup"
 # The load should outlast the restarts of all nodes and gateways.
 UPGRADE_LOAD_EPOCH_COUNT = 150
-# Step 3 upgrades the gateways of this many operators together.
+# The changelog has the gateways of this many operators upgraded together.
 FIRST_OPERATOR_COUNT = 4
 
 
@@ -56,7 +56,7 @@ class UpgradeScenario(Scenario):
         self._check_servers()
         self._upgrade_backup()
         self._interrupt_payments()
-        self._start_phase("step 6: the wallets are upgraded, with their servers stopped")
+        self._start_phase("the wallets are upgraded, with their servers stopped")
         old_wallets = [row for row in self._list_directories() if row.executable is not None]
         map_concurrently(self._upgrade_wallet, old_wallets)
         with self._run_traffic(LOAD_EPOCH_COUNT):
@@ -101,7 +101,7 @@ class UpgradeScenario(Scenario):
         self._start_phase("a new scan wallet pays through old gateways")
         self._upgrade_wallet(self.shop)
         self._settle_payment(self.shop, self.employer)
-        self._start_phase("step 3: the gateways are upgraded, with the ingest processes first")
+        self._start_phase("the gateways are upgraded, with the ingest processes first")
         for indexes in (range(FIRST_OPERATOR_COUNT), range(FIRST_OPERATOR_COUNT, GATEWAY_COUNT)):
             names = [
                 name for index in indexes for name in self.devnet.list_operator_processes(index)
@@ -127,7 +127,7 @@ class UpgradeScenario(Scenario):
         self.audits.append(self.devnet.inspect_network("audit", self.old_executable))
 
     def _upgrade_backup(self) -> None:
-        self._start_phase("step 5: the new release continues the backup")
+        self._start_phase("the new release continues the backup")
         self.devnet.inspect_network(f"backup --to {BACKUP_DIRECTORY}").require_reply()
         index_path = self.recorder.directory / BACKUP_DIRECTORY / "snapshots.index"
         self._expect_value(f"{index_path} exists", index_path.exists(), True)
