@@ -848,6 +848,20 @@ async fn copy_that_syncs_after_the_sweeps_of_a_move_pays_no_inherited_id() {
     assert_eq!(result.map_err(|error| error.code()), Err("inherited_id"));
 }
 
+/// A thief has moved all the money, so the successor gets none.
+#[tokio::test(start_paused = true)]
+async fn scan_successor_ends_a_move_with_its_last_fees() {
+    for fee_count in 1..=3 {
+        let world = World::start().await;
+        let old = world.create_funded_wallet_of(WalletKind::Scan, 100).await;
+        let new = (world.create_funded_wallet_of(WalletKind::Scan, fee_count * FEE)).await;
+        move_wallet(&old.copy_database(), WalletKind::Scan).await;
+        start_move(&old, &new).await;
+        let report = continue_move(&old, &new).await;
+        assert!(report.has_moved, "fee_count={fee_count}");
+    }
+}
+
 /// Neither wallet can write to the ledger, so their other copies see the same as without the command.
 ///
 /// Trigger: A `move` fails because neither wallet has a fee, and both later get money and pay from other directories.

@@ -90,7 +90,7 @@ pub(super) async fn forward_money(
         if has_paid {
             // A light device whose notes suffice pays without reading the forwarded money.
             if successor.context.account.is_light() {
-                announce_move(payer, successor, options).await?;
+                announce_move(payer, successor, 1, options).await?;
             }
             forward_balances(wallet, target, balance, &memo, options).await?;
         }
@@ -128,7 +128,8 @@ pub(super) async fn complete_inheritance(
     let has_ended = (successor.context).read_store(move |store| store.has_move_ended(predecessor));
     if !has_ended.await? && !successor.context.account.is_light() {
         sync_past_fence(successor, options).await?;
-        announce_move(payer, successor, options).await?;
+        // No forwarded money may follow, so the last fee is that of the record of the ids.
+        announce_move(payer, successor, 2, options).await?;
         spend_earlier_notes(successor, options).await?;
     }
     let write = move |store: &Store| store.write_predecessor(predecessor, false);
@@ -194,13 +195,18 @@ fn is_forwardable(balance: Balance, fee: u64) -> bool {
     balance.private.0 > fee || balance.clear.0 > 2 * fee
 }
 
-/// Rule MOVE-5: saves the record of an incomplete move in a `successor` that has a fee, unless its ledger
-/// already shows the move. In a light wallet, that spends the head.
-async fn announce_move(payer: &Payer, successor: &Payer, options: &PaymentOptions) -> Result<()> {
+/// Rule MOVE-5: saves the record of an incomplete move in a `successor` that has `min_fee_count` fees, unless
+/// its ledger already shows the move. In a light wallet, that spends the head.
+async fn announce_move(
+    payer: &Payer,
+    successor: &Payer,
+    min_fee_count: u64,
+    options: &PaymentOptions,
+) -> Result<()> {
     let predecessor = Predecessor::from_account(&payer.context.account);
     let record_move = move |store: &Store| {
-        let has_fee = store.compute_balance()?.private >= store.account.genesis.fee;
-        match has_fee {
+        let min_balance = store.account.genesis.fee.0.saturating_mul(min_fee_count);
+        match store.compute_balance()?.private.0 >= min_balance {
             true => store.record_incomplete_move(predecessor),
             false => Ok(()),
         }
