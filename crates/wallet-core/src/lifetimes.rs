@@ -20,6 +20,8 @@ const DEFAULT_TILL_LIFETIME_MS: u64 = 120_000;
 const MAX_LIGHT_LIFETIME_MS: u64 = MAX_INVOICE_DAY_COUNT * TAG_PERIOD_MS;
 /// A running shard has a block in every epoch.
 const STALL_CHECK_EPOCH_COUNT: u32 = 2;
+/// Allows for a gateway on a slow link.
+const STALL_CHECK_TIMEOUT_EPOCH_COUNT: u32 = 5;
 /// No customer waits longer for that block, however long an epoch is.
 const MAX_STALL_CHECK_DELAY: Duration = Duration::from_secs(10);
 
@@ -110,7 +112,12 @@ pub(crate) async fn detect_stall(
     };
     let delay = context.get_epoch_duration(STALL_CHECK_EPOCH_COUNT);
     context.clock.sleep(delay.min(MAX_STALL_CHECK_DELAY)).await;
-    backend.prepare_spend().await?;
+    // A sale needs no gateway. Without an answer, the clock is the only time that the wallet has.
+    let timeout = context.get_epoch_duration(STALL_CHECK_TIMEOUT_EPOCH_COUNT);
+    (context
+        .clock
+        .run_with_timeout(timeout, backend.prepare_spend()))
+    .await;
     Ok(context.read_cursor().await?.height() == old_height)
 }
 

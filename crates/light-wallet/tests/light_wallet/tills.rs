@@ -20,7 +20,12 @@ use shardnote_wallet_core::{
     store::Store,
 };
 
-use crate::{harness::*, ledger::list_effects, refunds};
+use crate::{
+    gateway::Fault,
+    harness::*,
+    ledger::{OPERATOR_COUNT, list_effects},
+    refunds,
+};
 
 const PRICE: u64 = 5;
 const HOUR_MS: u64 = 3_600_000;
@@ -405,6 +410,21 @@ async fn clock_that_is_ahead_does_not_lengthen_an_invoice() {
                 );
             }
         }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn till_whose_clock_is_ahead_sells_just_after_losing_its_gateways() {
+    for fault in [Fault::Unreachable, Fault::Silent] {
+        let (world, shop, key) = start_shop().await;
+        let till = shop.import_till_key(&key, ReadMethod::Query).await;
+        world.clock_offset_ms.store(60_000, Ordering::Relaxed);
+        let _polling = till.begin_polling();
+        till.poll_chain().await.unwrap();
+        (0..OPERATOR_COUNT).for_each(|index| world.set_fault(index, Some(fault)));
+        let sale = till.create_new_sale(build_terms("tea", None));
+        let result = tokio::time::timeout(8 * EPOCH, sale).await;
+        result.expect("the sale waits for a gateway").unwrap();
     }
 }
 
