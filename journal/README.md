@@ -156,6 +156,7 @@ Write one file for each design decision, and list it here. Each new bug gets its
 - [Speed of payroll and `serve` after payment locks and tills](wallet-speed.md)
 - [The cost and the checks of the fixes since 0.2.0](cost-of-correctness-fixes.md)
 - [What the fixes of release 0.5.0 cost](release-0.5.0.md)
+- [The promise check of release 0.5.0](promise-check-0.5.0.md)
 - [Contradictions in the manual of 0.4.0](manual-contradictions.md)
 - [Second readings of changed fault tests](changed-fault-tests.md)
 - [Test runs of 0.1.0](test-runs.md)
@@ -208,3 +209,4 @@ These commits are merged with `git merge -s ours`, so the history holds them and
 | 63e8497 | A version of the backup of added chains | |
 | 78d1bc6 | Notes on a payment that waits for the slow download of another proving key | [key-downloads](key-downloads.md) |
 | 5c19241, 6d14f0f, 0511a33 | The original commits of a test and two fixes that other commits applied | |
+| 16d06ee5, b4a4b296, 871d5d1c | The reports and scripts of the testers of release 0.5.0, in `finds/`. The last has the suite of the promise check | [promise-check-0.5.0](promise-check-0.5.0.md) |

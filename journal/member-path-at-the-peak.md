@@ -168,3 +168,29 @@ A smaller cluster cannot answer for the size at which the third run failed, so t
 
 1. Does any payment, wait or sync fail at the peak, healthy or with a site cut off, and what is the p99 from Pay to `paid`?
 2. Does a wait miss a settled payment around an outage of the root or a zone, rolling restarts, or a power loss?
+
+## The sixth run: nothing fails through a lost site
+
+The build was c94bf405 without LTO, which differs from release 0.5.0 only in a [till's invoice](bugs/till-with-a-fast-clock-needs-its-gateways.md). The 222 machines
+had 1,436 cores with AVX-512, and cost 485 core-hours. Three loads of 20,000 transfers/s with 5,000 member payments/s followed each other.
+[performance.md](../docs/performance.md) has the figures. Ingest kept its data on a disk that the power loss does not roll back, because the other one was too small.
+
+1. **With a site cut off, no payment, wait or sync failed,** where 795 syncs and one generator had in the third run. The hosts also lost less to steal: at most
+   1.7 cores instead of 3.2. So the pair does not isolate the fixes. The cut lasted from second 66.5 to 126.5, so the report's split at 60 and 120 is not used.
+2. **The root's and the zone's outage failed no sync,** and no wait missed a payment that its shard had minted. 37,152 transfers were refunded. Refusals ended 17 s
+   after the root's start, against the target of 10.
+3. **The first of four site restarts failed 5,190 transfers,** and made 814 late. It began 5 s after the packet loss had ended. We did not find the cause.
+4. **The power loss** [failed syncs until the end](bugs/syncs-fail-after-a-power-loss-at-full-size.md).
+
+The targets that remain missed are the 20,000 member payments/s, which no run has tried, a sync's p99 of 3 s, and 12 gateway core-ms for a payment.
+
+| Healthy, seconds 10 to 60 | Stage: p50; p99 in ms | Processes' means: half; 90%; last |
+|---|---|---|
+| A table's last seal, until a serving process has it | 100; 175 | 94; 101; 107 |
+| Until its table is built | 125; 175 | 109; 117; 134 |
+| Until it is answered | 150; 250 | 139; 156; 186 |
+| Until a peer's answer has arrived | 175; 300 | 176; 188; 201 |
+| Until the wallet's update is sent | 200; 400 | 207; 220; 247 |
+
+`paid` then took about 1.5 times [its limit](where-the-time-goes.md), at the median and at p99. A serving process computed for 1.7 s of each second, spent 0.5 in the kernel and
+waited 1.4 for a core. The slowest one of every stage was on the host with the most steal.

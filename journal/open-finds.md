@@ -17,6 +17,11 @@ Models that tested or fixed the product found these.
 | The soak is looser than 3% for a process below 533 MiB, misses a leak below about 1 MiB a minute, and has never run whole with its limits | By a second reader |
 | `status` had not reported an operator's paused ingest partition after 12 s | Once, and not in two later attempts |
 | After a restart of all nodes, 15 moved ones refused connections | Once, before the fix of their reports, and not in 26 later restarts |
+| A node and its copy both voted during a partition. The original logged an equivocation, but marked its log as lost only 33 s later | Once, by the promise check |
+| One of two concurrent `collect-fees` runs can fail with a reused id while fees arrive | On real processes |
+| With two silent operators, a light wallet's `move` had not ended after 76 s | Once |
+| The promise check's search for amounts matches by chance in about 1 of 14 runs, and exempts single files below any directory named `history` | By its author and a second reader |
+| A refunded invoice payment of 0.4.0 that a copy has synced with 0.3.0 leaves that copy's repetition pending until it expires | In a simulated state |
 | The programs hang under `libfaketime`, unlike those of 0.4.0. The allocator is the suspect | By a tester |
 | The web wallet's warning of a repeated payment covers only its last 100 entries | By reading |
 

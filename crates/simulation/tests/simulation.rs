@@ -189,3 +189,57 @@ fn seed_replays_the_same_run() {
     assert_eq!(first, replay);
     assert_ne!(first.fingerprint, other.fingerprint);
 }
+
+/// Panics with the first violation of `seed`. A violation outside `known_properties` has another message.
+fn assert_seed_has_no_violation(seed: u64, known_properties: &[&str]) {
+    let violations = SETUP.simulate_seed(seed, &OPTIONS).violations;
+    for violation in &violations {
+        let is_known = (known_properties.iter()).any(|name| violation.starts_with(name));
+        assert!(is_known, "an unknown violation: {violation}");
+    }
+    assert!(violations.is_empty(), "seed={seed}: {}", violations[0]);
+}
+
+/// Known issue: see `journal/bugs/late-simulation-seeds.md`.
+///
+/// Trigger: A zone loses 4 or more logs before it has a block.
+/// Effect: It stays stopped, because `recovery` finds no base for a record.
+/// Severity: Failure.
+#[test]
+#[should_panic(expected = "seed=40222: liveness: phase=maintenance")]
+fn a_zone_without_a_block_recovers_from_lost_logs() {
+    assert_seed_has_no_violation(40222, &["liveness"]);
+}
+
+/// Known issue: see `journal/bugs/late-simulation-seeds.md`.
+///
+/// Trigger: Three consecutive leaders of a zone are Byzantine, or 3 nodes of a shard can send but not receive.
+/// Effect: Single transfers take up to 4.7 epochs instead of 3.
+/// Severity: Failure.
+#[test]
+#[should_panic(expected = "seed=41005: settlement_time")]
+fn three_consecutive_byzantine_leaders_of_a_zone_make_no_transfer_late() {
+    assert_seed_has_no_violation(41005, &["settlement_time"]);
+}
+
+/// Known issue: see `journal/bugs/late-simulation-seeds.md`.
+///
+/// Trigger: All states of a shard with 3 Byzantine nodes are damaged, and then it loses power.
+/// Effect: It can stay stopped for over 15 epochs after the last fault.
+/// Severity: Failure.
+#[test]
+#[should_panic(expected = "seed=40494: recovery: node=shard-0-0 is in phase=Voting")]
+fn a_shard_resumes_in_time_after_damage_to_all_states_and_a_power_loss() {
+    assert_seed_has_no_violation(40494, &["recovery"]);
+}
+
+/// Known issue: see `journal/bugs/late-simulation-seeds.md`.
+///
+/// Trigger: Nodes boot with a clock that is a year wrong, and correct it during a brief step of all clocks by 15 s.
+/// Effect: They keep that error, and do not vote until they have followed the next correction.
+/// Severity: Failure.
+#[test]
+#[should_panic(expected = "seed=40714: health: shard-0-2 reported a failure")]
+fn a_node_that_has_followed_a_brief_step_of_its_clock_votes_again() {
+    assert_seed_has_no_violation(40714, &["health", "liveness"]);
+}
